@@ -59,7 +59,7 @@ pub use protocol::adoption::{Adopter, Untaken};
 pub use protocol::call::{Ask, Call, CallId, CallReply, Calls, MAX_CALLS, MAX_LISTINGS};
 pub use protocol::command::{Applied, Command, Contents, Test, Value};
 pub use protocol::epoch_log::{Cause, EpochLog, Opening};
-pub use protocol::epochs::{Binding, Epochs, Moment};
+pub use protocol::epochs::{Binding, Epochs, Sightings};
 pub use protocol::era::{Era, FIRST_ERA, Period};
 pub use protocol::exposure::{Confirmation, Exposure};
 pub use protocol::fields::{FIELD_OVERHEAD_BYTES, Fields};

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use pawl_core::Moment;
+use pawl_core::Sightings;
 
 use crate::command::{self, Local, is};
 use crate::library::Library;
@@ -30,8 +30,8 @@ pub struct Connection {
 pub struct Labels {
     /// Not shown. It is here because most commands do not need it either.
     pub last_watch_answer: pawl_core::LastAnswer,
-    /// Nor is the earliest that it can have been made, which only writes need.
-    pub connected_at: Moment,
+    /// Nor is its server's count from before it was made, which only writes need.
+    pub connected_at: Sightings,
     pub address: Option<SocketAddr>,
     pub name: Box<str>,
     library: Box<str>,

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use pawl_core::{
     Advice, Ask, BUCKETS, Call, CallId, CallReply, Failure, Key, MAX_ATTEMPTS, MAX_CALLS,
     MAX_HASH_BYTES, MAX_LISTINGS, MAX_VERSION, Micros, Operation, Outcome, Period, ShardId,
+    Sightings,
 };
 use pawl_trust::ClusterId;
 use slab::Slab;
@@ -57,7 +58,7 @@ pub trait Replicas {
     }
 
     /// [`crate::Epochs::news`], and the count of sightings that they go up to.
-    fn epochs(&self, since: Option<u64>) -> (Vec<(ShardId, Period)>, u64);
+    fn epochs(&self, since: Option<Sightings>) -> (Vec<(ShardId, Period)>, Sightings);
 
     /// A connection has asked to enter this protocol.
     fn on_direct_login(&mut self) {}
@@ -77,7 +78,7 @@ pub(crate) struct Direct {
     /// How many nodes' addresses the client has been given.
     addresses_given: usize,
     /// The count of sightings as of which it has the eras, once it has asked for them.
-    eras_given: Option<u64>,
+    eras_given: Option<Sightings>,
     /// What it was last given, or `None` if it has been told that it is revoked.
     advice: Option<Arc<Advice>>,
 }

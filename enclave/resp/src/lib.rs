@@ -4,6 +4,7 @@
 //! the other end, for Pawl's own tools.
 
 mod answer;
+mod arrivals;
 mod bars;
 pub mod client;
 mod cluster;
@@ -35,12 +36,13 @@ mod watch;
 mod wire;
 mod writes;
 
+pub use arrivals::Arrivals;
 pub use denial::{Denial, DenialReason};
 pub use diagnostics::{CommandOutline, Diagnostics, HotKey, MAX_SLOW_COMMANDS, SlowCommand};
 pub use direct::Replicas;
 pub use frames::{ClientMap, DIRECT_FORMAT, Frame, Welcome, decode_frame, encode_frame};
 pub use hang_up::{Activity, HangUp};
-pub use pawl_core::{Binding, Epochs, Moment};
+pub use pawl_core::{Binding, Epochs, Sightings};
 pub use refusal::{Refusal, TOO_MANY_CLIENTS};
 pub use server::{Identity, Isolation, Server, Topology};
 pub use session::{Session, Unread};

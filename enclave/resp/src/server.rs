@@ -3,7 +3,7 @@
 use pawl_core::{CellId, Membership, Micros, NodeId, Operation, Outcome, Period, Route, ShardId};
 use pawl_trust::Access;
 
-use crate::{Binding, Diagnostics, Moment, Refusal, Replicas, WatchRequest};
+use crate::{Binding, Diagnostics, Refusal, Replicas, Sightings, WatchRequest};
 
 /// From how many shards a node is cut off, when its clients would do better at any node that is not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,13 +56,12 @@ pub trait Server {
         None
     }
 
-    /// On the clock of [`Server::binding`].
     fn now(&self) -> Micros {
         0
     }
 
     /// See [`crate::Epochs::binding`].
-    fn binding(&self, _shard: ShardId, _connected_at: Moment) -> Binding {
+    fn binding(&self, _shard: ShardId, _connected_at: Sightings) -> Binding {
         Binding::To(Period::FIRST)
     }
 

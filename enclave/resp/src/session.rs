@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use pawl_core::{
-    CallId, CallReply, Failure, Key, LastAnswer, Micros, Moment, Operation, Outcome, ShardId,
+    CallId, CallReply, Failure, Key, LastAnswer, Micros, Operation, Outcome, ShardId, Sightings,
     WatchAnswer, Write,
 };
 
@@ -141,8 +141,8 @@ impl Session {
         self.connection.labels.address
     }
 
-    /// The earliest that the connection can have been made. See [`Server::binding`].
-    pub fn on_connected(&mut self, at: Moment) {
+    /// Takes the server's count from before the connection was made. See [`Server::binding`].
+    pub fn on_connected(&mut self, at: Sightings) {
         self.connection.labels.connected_at = at;
     }
 

@@ -44,6 +44,9 @@ pub use sealed::Sealed;
 pub use signed::{Authority, BadSignature, Signable, Signed, Verified};
 pub use signed_access::{SignedAccess, VerifiedAccess};
 pub use stand_ins::StandIns;
-pub use tcp::{Delivery, Linger, connection_age, has_gone_silent, prepare_connection};
+pub use tcp::{
+    Delivery, Linger, connection_age, connection_began_at, has_gone_silent, kernel_time,
+    prepare_connection,
+};
 pub use tls::{Identity, PeerTls};
 pub use user_list::UserList;

@@ -6,6 +6,7 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 use pawl_core::{BRIEF_WAIT, DEADLINE, HEALING, Micros};
+use rustix::time::{ClockId, clock_gettime};
 use socket2::{SockRef, TcpKeepalive};
 
 /// For each connection of a node or a proxy. Replies leave at once, and the connection is freed if the
@@ -28,6 +29,17 @@ pub fn connection_age(socket: &impl AsFd) -> Micros {
     }
     // The handshake is the only round trip so far, and the second clock starts at its end.
     Micros::from(info.tcpi_rtt) + 1_000 * Micros::from(info.tcpi_last_data_sent)
+}
+
+/// By [`kernel_time`]. See [`connection_age`].
+pub fn connection_began_at(socket: &impl AsFd) -> Micros {
+    kernel_time().saturating_sub(connection_age(socket))
+}
+
+/// The clock by which the kernel times a handshake. It is read without the C library, which may give this process another.
+pub fn kernel_time() -> Micros {
+    let now = clock_gettime(ClockId::Monotonic);
+    now.tv_sec as Micros * 1_000_000 + now.tv_nsec as Micros / 1_000
 }
 
 /// Keeps a connection whose commands have ended open, until its replies have left. Linux resets a closed socket that

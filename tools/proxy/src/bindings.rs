@@ -6,9 +6,7 @@
 use parking_lot::Mutex;
 use pawl_client::Client;
 use pawl_core::ShardId;
-use pawl_resp::{Binding, Epochs, Moment};
-
-use crate::connection::now;
+use pawl_resp::{Binding, Epochs, Sightings};
 
 #[derive(Default)]
 pub(crate) struct Bindings(Mutex<Epochs>);
@@ -16,19 +14,19 @@ pub(crate) struct Bindings(Mutex<Epochs>);
 impl Bindings {
     /// To be called at each change, since an era counts as heard of only from then.
     pub fn follow(&self, client: &Client) {
-        let (mut epochs, now) = (self.0.lock(), now());
+        let mut epochs = self.0.lock();
         for shard in (0..client.shard_count()).map(|shard| shard as ShardId) {
-            epochs.on_current(shard, client.epoch(shard), now);
+            epochs.on_current(shard, client.epoch(shard));
         }
     }
 
-    pub fn of(&self, shard: ShardId, connected_at: Moment, client: &Client) -> Binding {
+    pub fn of(&self, shard: ShardId, connected_at: Sightings, client: &Client) -> Binding {
         let mut epochs = self.0.lock();
-        epochs.on_current(shard, client.epoch(shard), now());
+        epochs.on_current(shard, client.epoch(shard));
         epochs.binding(shard, connected_at)
     }
 
-    pub fn moment(&self) -> Moment {
-        Moment { sightings: self.0.lock().sightings(), clock: now() }
+    pub fn sightings(&self) -> Sightings {
+        self.0.lock().sightings()
     }
 }

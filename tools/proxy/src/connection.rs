@@ -17,7 +17,7 @@ use pawl_core::{
     BEAT, Failure, INTERVAL, LONGEST_UNREAD, Micros, Operation, Outcome, ShardId, TARGET,
 };
 use pawl_resp::{
-    Activity, Binding, Diagnostics, HangUp, Identity, Lag, Moment, Refusal, Server, Session,
+    Activity, Binding, Diagnostics, HangUp, Identity, Lag, Refusal, Server, Session, Sightings,
     Transport, Unread, WatchRequest,
 };
 use pawl_trust::{Address, Delivery, Linger, has_gone_silent};
@@ -123,12 +123,12 @@ impl Connection {
         }
     }
 
-    /// Must run on the worker's own thread. The connection was made no earlier than `connected_at`.
-    pub async fn serve(mut self, socket: Socket, connected_at: Moment) {
+    /// Must run on the worker's own thread. The connection was made after both that time and those sightings.
+    pub async fn serve(mut self, socket: Socket, connected_at: Micros, sightings: Sightings) {
         let (worker, id) = (Arc::clone(&self.operations.worker), self.id);
-        self.session.on_connected(connected_at);
-        self.unread_since = Some(connected_at.clock);
-        self.activity.on_read(connected_at.clock);
+        self.session.on_connected(sightings);
+        self.unread_since = Some(connected_at);
+        self.activity.on_read(connected_at);
         let served = async {
             let stream = Arc::new(Mutex::new(socket.register()?));
             self.operations.stream = Arc::downgrade(&stream);
@@ -500,7 +500,7 @@ impl Server for Operations {
         now()
     }
 
-    fn binding(&self, shard: ShardId, connected_at: Moment) -> Binding {
+    fn binding(&self, shard: ShardId, connected_at: Sightings) -> Binding {
         let client = self.worker.client().expect("a session writes nothing until it is connected");
         self.worker.bindings.of(shard, connected_at, client)
     }

@@ -12,7 +12,7 @@ use std::{fs, net};
 use anyhow::{Context, ensure};
 use pawl_core::Micros;
 use pawl_resp::{HangUp, TOO_MANY_CLIENTS};
-use pawl_trust::{Address, connection_age, prepare_connection};
+use pawl_trust::{Address, connection_age, connection_began_at, prepare_connection};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -121,6 +121,14 @@ impl Socket {
         match self {
             Socket::Tcp(socket) => connection_age(socket),
             Socket::Unix(_) => 0,
+        }
+    }
+
+    /// By the kernel's clock. No network can hold a Unix socket's handshake.
+    pub fn began_at(&self) -> Micros {
+        match self {
+            Socket::Tcp(socket) => connection_began_at(socket),
+            Socket::Unix(_) => Micros::MAX,
         }
     }
 

@@ -10,8 +10,9 @@ use std::{future, io, thread};
 
 use anyhow::Context;
 use pawl_client::Config;
-use pawl_core::{BRIEF_WAIT, Moment};
-use pawl_trust::Address;
+use pawl_core::{BRIEF_WAIT, Micros, Sightings};
+use pawl_resp::Arrivals;
+use pawl_trust::{Address, kernel_time};
 use tokio::runtime::{self, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout, timeout_at};
@@ -88,7 +89,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             }
         };
         timeout(FIRST_ATTEMPT_WAIT, first_attempts).await.ok();
-        let unbound_at = moments(workers);
+        let unbound = (connection::now(), sightings(workers));
         let listener = Listener::bind(&args.listen, args.allow_remote)?;
         if let Some(address) = &args.metrics {
             let bound = TcpListener::bind(address);
@@ -102,7 +103,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         tracing::info!(address = args.listen, max_clients, "listening");
         workers.iter().for_each(|worker| _ = worker.is_listening.set(()));
         tokio::select! {
-            () = accept(listener, unbound_at, &threads, &proxy, args.announce.as_ref()) => {}
+            () = accept(listener, unbound, &threads, &proxy, args.announce.as_ref()) => {}
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
@@ -137,25 +138,31 @@ fn room_for_clients(links: usize) -> usize {
     limit.saturating_sub(128 + 2 * links).max(limit / 2)
 }
 
-fn moments(workers: &[Arc<Worker>]) -> Vec<Moment> {
-    workers.iter().map(|worker| worker.bindings.moment()).collect()
+fn sightings(workers: &[Arc<Worker>]) -> Vec<Sightings> {
+    workers.iter().map(|worker| worker.bindings.sightings()).collect()
 }
 
-/// Gives each new connection to the worker that has fewest. `unbound_at` is by worker.
+/// Gives each new connection to the worker that has fewest. It is given the time and the workers' counts from
+/// before the listener was bound.
 async fn accept(
     listener: Listener,
-    unbound_at: Vec<Moment>,
+    (unbound_at, unbound): (Micros, Vec<Sightings>),
     threads: &[Handle],
     proxy: &Arc<Proxy>,
     announced: Option<&Address>,
 ) {
     let load = |worker: &Arc<Worker>| worker.connections.load(Relaxed);
     // The kernel goes on taking connections while this thread does not, and gives a Unix socket no age.
-    let (mut empty_at, mut id) = (unbound_at.clone(), 0);
+    let (mut empty_at, mut id) = (unbound_at, 0);
+    let mut arrivals = Vec::from_iter(unbound.into_iter().map(Arrivals::new));
     loop {
-        let (now, moments) = (connection::now(), moments(&proxy.workers));
+        let (now, counts) = (connection::now(), sightings(&proxy.workers));
         if listener.is_empty() {
-            empty_at = moments;
+            empty_at = now;
+            arrivals
+                .iter_mut()
+                .zip(counts)
+                .for_each(|(it, count)| it.on_none_waiting(count, kernel_time));
         }
         let Ok(accepted) = timeout_at(connection::instant(next_beat()), listener.accept()).await
         else {
@@ -170,11 +177,12 @@ async fn accept(
                 let idlest = proxy.workers.iter().enumerate().min_by_key(|(_, it)| load(it));
                 let (index, worker) = idlest.expect("there is at least one worker");
                 let by_its_age = connection::now().saturating_sub(socket.age());
-                let clock = by_its_age.min(empty_at[index].clock).max(unbound_at[index].clock);
+                let connected_at = by_its_age.min(empty_at).max(unbound_at);
+                let sightings = arrivals[index].sightings_before(socket.began_at());
                 let address = announced.cloned().unwrap_or(address);
                 let connection =
                     Connection::new(Arc::clone(worker), Arc::clone(proxy), id, &socket, address);
-                threads[index].spawn(connection.serve(socket, Moment { clock, ..empty_at[index] }));
+                threads[index].spawn(connection.serve(socket, connected_at, sightings));
             }
             Err(error) => {
                 tracing::debug!(%error, "cannot accept a client");

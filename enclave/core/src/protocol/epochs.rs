@@ -10,7 +10,7 @@
 
 use std::collections::HashMap;
 
-use crate::{Epoch, Era, FIRST_ERA, Micros, NodeId, Period, ShardId};
+use crate::{Epoch, Era, FIRST_ERA, NodeId, Period, ShardId};
 
 /// What a node or a proxy has seen of each shard's epoch.
 #[derive(Clone, Default)]
@@ -18,32 +18,23 @@ pub struct Epochs {
     /// By shard.
     latest: Vec<Sighting>,
     reported: HashMap<(NodeId, ShardId), Epoch>,
-    sightings: u64,
+    sightings: Sightings,
 }
 
-/// A point in one server's life.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Moment {
-    /// See [`Epochs::sightings`].
-    pub sightings: u64,
-    /// It can only make a connection older. That is for one whose handshake the network has held, since the server
-    /// is given it late, with no more than its age.
-    pub clock: Micros,
-}
+/// How many times a server has seen a shard in another epoch.
+pub type Sightings = u64;
 
 #[derive(Clone, Copy)]
 struct Sighting {
     period: Period,
-    first_seen: Moment,
+    first_seen: Sightings,
     /// The era of the epoch before, and since when that has been known. This one's may be learnt later than
     /// its number, since a member of release 0.2 does not tell it.
-    before: (Era, Moment),
+    before: (Era, Sightings),
 }
 
 /// No reset opens the first era. Any other may have opened just before it was seen.
-const UNSEEN: Sighting =
-    Sighting { period: Period::FIRST, first_seen: START, before: (FIRST_ERA, START) };
-const START: Moment = Moment { sightings: 0, clock: 0 };
+const UNSEEN: Sighting = Sighting { period: Period::FIRST, first_seen: 0, before: (FIRST_ERA, 0) };
 
 /// What one connection may write in one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,8 +63,8 @@ impl Epochs {
 
     /// Takes up this epoch even if it is the lower, as it is after a restore from backups. A connection would
     /// otherwise name one that is lost, and write nothing.
-    pub fn on_current(&mut self, shard: ShardId, period: Period, now: Micros) {
-        let first_seen = Moment { sightings: self.sightings + 1, clock: now };
+    pub fn on_current(&mut self, shard: ShardId, period: Period) {
+        let first_seen = self.sightings + 1;
         let entry = self.entry(shard);
         if period.matches(entry.period) {
             entry.period.advance_to(period);
@@ -86,11 +77,11 @@ impl Epochs {
 
     /// A member reports that it serves in this epoch. It may lag behind the others, but it goes back from
     /// its own last report only if its shard has. Returns whether it has gone back.
-    pub fn on_report(&mut self, node: NodeId, shard: ShardId, period: Period, now: Micros) -> bool {
+    pub fn on_report(&mut self, node: NodeId, shard: ShardId, period: Period) -> bool {
         let before = self.reported.insert((node, shard), period.epoch);
         let has_gone_back = before > Some(period.epoch);
         if period.epoch >= self.entry(shard).period.epoch || has_gone_back {
-            self.on_current(shard, period, now);
+            self.on_current(shard, period);
         }
         has_gone_back
     }
@@ -101,15 +92,14 @@ impl Epochs {
         &mut self.latest[index]
     }
 
-    /// How many times it has seen a shard in another epoch.
-    pub fn sightings(&self) -> u64 {
+    pub fn sightings(&self) -> Sightings {
         self.sightings
     }
 
     /// The epochs that may have opened a new era since it had made so many sightings. With no number, all but the first.
-    pub fn news(&self, since: Option<u64>) -> Vec<(ShardId, Period)> {
+    pub fn news(&self, since: Option<Sightings>) -> Vec<(ShardId, Period)> {
         let is_news = |it: &Sighting| match since {
-            Some(sightings) => it.unreset_since().sightings > sightings,
+            Some(sightings) => it.unreset_since() > sightings,
             None => it.period != Period::FIRST,
         };
         let news = (0..=ShardId::MAX).zip(&self.latest).filter(|(_, it)| is_news(it));
@@ -117,23 +107,17 @@ impl Epochs {
     }
 
     /// An epoch that is out of date does no harm, since the coordinator checks it.
-    pub fn binding(&self, shard: ShardId, connected_at: Moment) -> Binding {
+    pub fn binding(&self, shard: ShardId, connected_at: Sightings) -> Binding {
         match self.latest.get(usize::from(shard)).unwrap_or(&UNSEEN) {
-            latest if connected_at.may_precede(latest.unreset_since()) => Binding::Outdated,
+            latest if latest.unreset_since() > connected_at => Binding::Outdated,
             latest => Binding::To(latest.period),
         }
     }
 }
 
-impl Moment {
-    fn may_precede(self, other: Moment) -> bool {
-        self.sightings < other.sightings || self.clock < other.clock
-    }
-}
-
 impl Sighting {
-    /// No reset has opened an epoch between that time and this epoch's opening.
-    fn unreset_since(&self) -> Moment {
+    /// No reset has opened an epoch between that sighting and this epoch's opening.
+    fn unreset_since(&self) -> Sightings {
         let (era, known_since) = self.before;
         if era == self.period.era { known_since } else { self.first_seen }
     }

@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token};
-use pawl_core::{BRIEF_WAIT, Micros, Moment};
-use pawl_resp::{Lag, SlowClients, TOO_MANY_CLIENTS};
-use pawl_trust::connection_age;
+use pawl_core::{BRIEF_WAIT, Micros, Sightings};
+use pawl_resp::{Arrivals, Lag, SlowClients, TOO_MANY_CLIENTS};
+use pawl_trust::{connection_age, connection_began_at, kernel_time};
 use rustix::process::{getpriority_process, setpriority_process};
 use rustls::{Connection, ServerConnection};
 use slab::Slab;
@@ -48,8 +48,7 @@ pub(crate) struct Listener {
     admitted: usize,
     /// How many of the handshakes are with clients that will be refused.
     refusing: usize,
-    /// Of epochs, when no connection was last found waiting to be accepted.
-    sightings_when_empty: u64,
+    arrivals: Arrivals,
 }
 
 struct Handshake {
@@ -60,7 +59,7 @@ struct Handshake {
     /// The client can send no command until it has been answered, so none is older than this.
     accepted_at: Micros,
     /// Of epochs, by then.
-    sightings: u64,
+    sightings: Sightings,
     has_room: bool,
 }
 
@@ -95,7 +94,7 @@ impl Listener {
             files,
             admitted: 0,
             refusing: 0,
-            sightings_when_empty: 0,
+            arrivals: Arrivals::default(),
         })
     }
 
@@ -140,12 +139,12 @@ impl Listener {
     fn accept(&mut self) -> Option<TcpStream> {
         let (sightings, accepted) = (self.sightings(), self.listener.accept());
         if accepted.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
-            self.sightings_when_empty = sightings;
+            self.arrivals.on_none_waiting(sightings, kernel_time);
         }
         accepted.ok().map(|(socket, _)| socket)
     }
 
-    fn sightings(&self) -> u64 {
+    fn sightings(&self) -> Sightings {
         self.node.view.read().epochs.sightings()
     }
 
@@ -170,9 +169,9 @@ impl Listener {
             return Ok(socket.write_all(TOO_MANY_CLIENTS)?);
         }
         if is_plain {
-            let clock = self.node.now().saturating_sub(connection_age(&socket));
-            let connected_at = Moment { sightings: self.sightings_when_empty, clock };
-            self.admit(Stream::new(socket, None)?, connected_at);
+            let connected_at = self.node.now().saturating_sub(connection_age(&socket));
+            let sightings = self.arrivals.sightings_before(connection_began_at(&socket));
+            self.admit(Stream::new(socket, None)?, connected_at, sightings);
             return Ok(());
         }
         socket.set_nodelay(true)?;
@@ -231,9 +230,7 @@ impl Listener {
         };
         let admitted = result.and_then(|()| self.poll.registry().deregister(&mut socket));
         match admitted.and_then(|()| Stream::new(socket, tls)) {
-            Ok(stream) if has_room => {
-                self.admit(stream.after(records), Moment { sightings, clock: accepted_at })
-            }
+            Ok(stream) if has_room => self.admit(stream.after(records), accepted_at, sightings),
             Ok(mut stream) => {
                 stream.write(&mut TOO_MANY_CLIENTS.to_vec()).ok();
                 stream.close();
@@ -262,11 +259,12 @@ impl Listener {
         Some(handshake)
     }
 
-    fn admit(&mut self, stream: Stream, connected_at: Moment) {
+    fn admit(&mut self, stream: Stream, connected_at: Micros, sightings: Sightings) {
         self.node.clients.fetch_add(1, Relaxed);
         self.admitted += 1;
         let active = self.node.worker_count.active();
-        let client = Client::new(stream, self.admitted as u64, connected_at, active);
+        let mut client = Client::new(stream, self.admitted as u64, connected_at, active);
+        client.session.on_connected(sightings);
         self.node.hand_over(client, self.admitted % active);
     }
 }

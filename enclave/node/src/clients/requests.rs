@@ -9,7 +9,7 @@ use pawl_core::{
     Advice, Failure, Membership, Micros, NodeId, Operation, Outcome, Period, Settings, ShardId,
     ShardState, Ticket, View,
 };
-use pawl_resp::{Binding, ClientMap, HangUp, Isolation, Moment};
+use pawl_resp::{Binding, ClientMap, HangUp, Isolation, Sightings};
 use pawl_trust::{Access, ClusterId, VerifiedAccess};
 use slab::Slab;
 
@@ -268,7 +268,7 @@ impl pawl_resp::Replicas for Serving<'_> {
         is_refused
     }
 
-    fn epochs(&self, since: Option<u64>) -> (Vec<(ShardId, Period)>, u64) {
+    fn epochs(&self, since: Option<Sightings>) -> (Vec<(ShardId, Period)>, Sightings) {
         let epochs = &self.requests.node.view.read().epochs;
         (epochs.news(since), epochs.sightings())
     }
@@ -350,7 +350,7 @@ impl pawl_resp::Server for Serving<'_> {
         self.exchange.links.now
     }
 
-    fn binding(&self, shard: ShardId, connected_at: Moment) -> Binding {
+    fn binding(&self, shard: ShardId, connected_at: Sightings) -> Binding {
         self.requests.node.view.read().epochs.binding(shard, connected_at)
     }
 

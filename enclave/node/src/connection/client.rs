@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 
 use mio::Registry;
 use mio::event::Event;
-use pawl_core::{LONGEST_UNREAD, Micros, Moment};
+use pawl_core::{LONGEST_UNREAD, Micros};
 use pawl_resp::{Activity, HangUp, Lag, Session, Transport};
 use pawl_trust::{Delivery, Linger};
 
@@ -24,7 +24,7 @@ pub(crate) struct Client {
     /// The client has sent all that it will, but may still be reading.
     pub is_finished: bool,
     /// The earliest that it can have sent a command, as far as the listener can tell.
-    pub connected_at: Moment,
+    pub connected_at: Micros,
     pub activity: Activity,
     /// The earliest that its input can have come, until this worker has first read it.
     unread_since: Option<Micros>,
@@ -41,7 +41,7 @@ pub(crate) struct Client {
 }
 
 impl Client {
-    pub fn new(stream: Stream, id: u64, connected_at: Moment, placed_among: usize) -> Client {
+    pub fn new(stream: Stream, id: u64, connected_at: Micros, placed_among: usize) -> Client {
         Client {
             session: Session::new(id).at(stream.peer_address()),
             stream: Some(stream),
@@ -68,9 +68,8 @@ impl Client {
         self.stream.take_if(|stream| stream.register(registry, slot).is_err());
         (self.is_ready, self.moving_to) = (false, None);
         if self.activity.read_at().is_none() {
-            earliest = earliest.min(self.connected_at.clock);
+            earliest = earliest.min(self.connected_at);
             self.activity.on_read(earliest);
-            self.session.on_connected(Moment { clock: earliest, ..self.connected_at });
         }
         let since = self.unread_since.map_or(earliest, |left_at| left_at.min(earliest));
         self.unread_since = Some(since).filter(|_| self.can_read());
@@ -272,7 +271,7 @@ mod tests {
         let near = listener.accept().unwrap().0;
         near.set_nonblocking(true).unwrap();
         let stream = Stream::new(mio::net::TcpStream::from_std(near), None).unwrap();
-        let mut client = Client::new(stream, 1, Moment { sightings: 0, clock: START }, 1);
+        let mut client = Client::new(stream, 1, START, 1);
         client.join(poll.registry(), 0, START);
         client.on_turn(START, START);
         client.stream.as_mut().unwrap().read(&mut [0; 64], |_, _| {}).unwrap();

@@ -559,7 +559,7 @@ impl StatusLoop {
             reports.push(report);
         }
         let status = self.status(reports);
-        node.view.write().publish(status, &left, settings, self.exchange.links.now);
+        node.view.write().publish(status, &left, settings);
         node.shards.log.review_foreign(|| node.view.read().is_all_in_memory(settings));
 
         let recovery_plan = self.recovery_plan(working);

@@ -16,7 +16,7 @@ pub use self::turns::{Plan, Shape, Verdict};
 use crate::bars::{Arrival, Bars, Cause, End, Hold};
 use crate::keyed::Operations;
 use crate::refusal::Refusal;
-use crate::{Binding, Moment, Server};
+use crate::{Binding, Server, Sightings};
 
 /// `T` is what the reply needs to know about a command, beyond its outcomes.
 pub struct Pipeline<T> {
@@ -248,7 +248,7 @@ impl<T: From<Refusal>> Pipeline<T> {
         &mut self,
         ticket: u32,
         outcome: Outcome,
-        connected_at: &Moment,
+        connected_at: &Sightings,
         server: &mut impl Server,
     ) -> Option<Outcome> {
         let step = self.step(ticket);

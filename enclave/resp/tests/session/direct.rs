@@ -132,7 +132,7 @@ fn a_client_that_has_a_map_is_welcomed_at_once_and_is_sent_only_another_map() {
 fn a_client_that_has_asked_for_the_epochs_is_told_of_each_new_era_once() {
     let mut client = entered(Client::new());
     let open = |client: &mut Client, shard, epoch, era| {
-        client.node.epochs.on_report(0, shard, Period { epoch, era }, 0);
+        client.node.epochs.on_report(0, shard, Period { epoch, era });
         client.session.give_new_eras(&client.node, &mut client.out);
         let sent = std::mem::take(&mut client.out);
         decode_frame::<(CallId, CallReply)>(&sent, usize::MAX).unwrap().map(|((_, it), _)| it)

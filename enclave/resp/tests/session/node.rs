@@ -9,7 +9,7 @@ use pawl_core::{
 };
 use pawl_resp::client::encode_command;
 use pawl_resp::{
-    Binding, Epochs, Identity, Isolation, Moment, Refusal, Replicas, Server, Session, Topology,
+    Binding, Epochs, Identity, Isolation, Refusal, Replicas, Server, Session, Sightings, Topology,
     Unread, WatchRequest, shard_of, slot,
 };
 use pawl_trust::Access;
@@ -191,7 +191,7 @@ impl Server for Node {
         self.clock
     }
 
-    fn binding(&self, shard: ShardId, connected_at: Moment) -> Binding {
+    fn binding(&self, shard: ShardId, connected_at: Sightings) -> Binding {
         self.epochs.binding(shard, connected_at)
     }
 

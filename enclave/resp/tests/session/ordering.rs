@@ -1,7 +1,7 @@
 //! The pipelining rule, and the bounds on what one connection may have under way.
 
 use pawl_core::{FIRST_ERA, Failure, LONGEST_UNREAD, Operation, Outcome, Period, Write};
-use pawl_resp::{Binding, Epochs, Moment, Unread};
+use pawl_resp::{Arrivals, Binding, Epochs, Unread};
 use proptest::prelude::*;
 use proptest::sample::Index;
 
@@ -458,14 +458,10 @@ fn writes_that_may_have_waited_long_are_refused() {
     client.expect(&[("SET a 2", "+OK")]);
 }
 
-fn moment(epochs: &Epochs, clock: u64) -> Moment {
-    Moment { sightings: epochs.sightings(), clock }
-}
-
 /// As a reset does.
 fn open_epoch(client: &mut Client, epoch: u64) {
     let period = Period { epoch, era: epoch };
-    (0..4).for_each(|shard| _ = client.node.epochs.on_report(0, shard, period, client.node.clock));
+    (0..4).for_each(|shard| _ = client.node.epochs.on_report(0, shard, period));
 }
 
 #[test]
@@ -475,7 +471,7 @@ fn a_connection_writes_only_in_the_epoch_that_it_began_in() {
         open_epoch(&mut client, 1);
         client.node.clock = LONGEST_UNREAD;
         open_epoch(&mut client, 2);
-        client.session.on_connected(moment(&client.node.epochs, client.node.clock));
+        client.session.on_connected(client.node.epochs.sightings());
         client.node.clock += 1;
         client.send(encode("SET a 1"));
         assert!(matches!(
@@ -669,22 +665,22 @@ proptest! {
 
 #[test]
 fn a_connection_is_bound_to_a_lower_epoch_once_a_member_has_gone_back_to_it() {
-    let (mut epochs, old) = (Epochs::default(), 2 * LONGEST_UNREAD);
-    epochs.on_report(0, 0, 9.into(), 0);
-    epochs.on_report(1, 0, 7.into(), 0);
-    let first = moment(&epochs, 0);
+    let mut epochs = Epochs::default();
+    epochs.on_report(0, 0, 9.into());
+    epochs.on_report(1, 0, 7.into());
+    let first = epochs.sightings();
     assert_eq!(epochs.binding(0, first), Binding::To(9.into()), "node 1 only lags");
-    epochs.on_report(1, 0, 2.into(), old);
-    let second = moment(&epochs, old);
+    epochs.on_report(1, 0, 2.into());
+    let second = epochs.sightings();
     assert_eq!(epochs.binding(0, first), Binding::Outdated);
     assert_eq!(epochs.binding(0, second), Binding::To(2.into()));
-    epochs.on_report(1, 0, 4.into(), 2 * old);
+    epochs.on_report(1, 0, 4.into());
     assert_eq!(epochs.binding(0, second), Binding::Outdated);
 }
 
 #[test]
 fn a_connection_outlives_each_epoch_that_is_known_to_be_of_its_era() {
-    let (period, old) = (|epoch, era| Period { epoch, era }, 2 * LONGEST_UNREAD);
+    let period = |epoch, era| Period { epoch, era };
     let cases: [(Option<Period>, &[Period], bool); 8] = [
         (None, &[period(3, FIRST_ERA)], true),
         (Some(period(4, 70)), &[period(6, 70), period(8, 70)], true),
@@ -699,9 +695,9 @@ fn a_connection_outlives_each_epoch_that_is_known_to_be_of_its_era() {
     ];
     for (earlier, later, may_write) in cases {
         let mut epochs = Epochs::default();
-        earlier.into_iter().for_each(|period| _ = epochs.on_report(0, 0, period, 0));
-        let connected_at = moment(&epochs, 0);
-        later.iter().for_each(|&period| _ = epochs.on_report(0, 0, period, old));
+        earlier.into_iter().for_each(|period| _ = epochs.on_report(0, 0, period));
+        let connected_at = epochs.sightings();
+        later.iter().for_each(|&period| _ = epochs.on_report(0, 0, period));
         let binding =
             if may_write { Binding::To(epochs.news(None)[0].1) } else { Binding::Outdated };
         assert_eq!(epochs.binding(0, connected_at), binding, "{earlier:?}, then {later:?}");
@@ -710,29 +706,23 @@ fn a_connection_outlives_each_epoch_that_is_known_to_be_of_its_era() {
 
 #[test]
 fn an_era_that_a_node_knew_before_it_restarted_is_older_than_its_connections() {
-    let (mut before, old) = (Epochs::default(), 2 * LONGEST_UNREAD);
-    before.on_report(0, 1, Period { epoch: 4, era: 70 }, 0);
+    let mut before = Epochs::default();
+    before.on_report(0, 1, Period { epoch: 4, era: 70 });
     for (era, may_write) in [(70, true), (80, false)] {
         let (mut epochs, period) = (Epochs::knowing(&before.eras()), Period { epoch: 8, era });
-        epochs.on_report(0, 1, period, old);
-        assert_eq!(epochs.binding(1, Moment::default()) == Binding::To(period), may_write);
-    }
-}
-
-#[test]
-fn no_clock_makes_a_connection_newer_than_a_reset() {
-    // It has stood still, or gone back.
-    for (connected_at, reset_at) in [(5, 5), (9, 5)] {
-        let mut epochs = Epochs::default();
-        let connected_at = moment(&epochs, connected_at);
-        epochs.on_report(0, 0, Period { epoch: 2, era: 70 }, reset_at);
-        assert_eq!(epochs.binding(0, connected_at), Binding::Outdated);
+        epochs.on_report(0, 1, period);
+        assert_eq!(epochs.binding(1, 0) == Binding::To(period), may_write);
     }
 }
 
 #[test]
 fn a_handshake_that_was_held_across_a_reset_is_older_than_that() {
-    let mut epochs = Epochs::default();
-    epochs.on_report(0, 0, Period { epoch: 2, era: 70 }, 5);
-    assert_eq!(epochs.binding(0, moment(&epochs, 4)), Binding::Outdated);
+    let mut arrivals = Arrivals::new(1);
+    for (sightings, now) in [(1, 5), (2, 10), (2, 15), (3, 20)] {
+        arrivals.on_none_waiting(sightings, || now);
+    }
+    assert_eq!([0, 10, 11, 20, 21].map(|it| arrivals.sightings_before(it)), [1, 1, 2, 2, 3]);
+
+    (4..1_000).for_each(|sightings| arrivals.on_none_waiting(sightings, || 10 * sightings));
+    assert_eq!([21, 9_991].map(|it| arrivals.sightings_before(it)), [1, 999]);
 }

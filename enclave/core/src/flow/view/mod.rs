@@ -182,13 +182,7 @@ impl View {
 
     /// Takes this node's own status, which need have only the reports that may have changed. It has `left` the
     /// shards that it no longer holds.
-    pub fn publish(
-        &mut self,
-        mut status: Status,
-        left: &[ShardId],
-        settings: &Settings,
-        now: Micros,
-    ) {
+    pub fn publish(&mut self, mut status: Status, left: &[ShardId], settings: &Settings) {
         let (me, before) = (self.me, self.heard(self.me));
         let published = |report: &Report| before?.report(report.shard);
         status.reports.retain(|report| published(report) != Some(report));
@@ -210,7 +204,7 @@ impl View {
             self.usage = own.status.reports.iter().map(|report| report.usage).sum();
             if is_new {
                 (self.revisions.of_outline, is_for_all) = (revision, true);
-                self.record_epochs(me, now);
+                self.record_epochs(me);
             }
         }
         if is_for_all {
@@ -273,7 +267,7 @@ impl View {
             heard.outline = outline;
         }
         if has_outline || is_reachable_again {
-            self.record_epochs(node, now);
+            self.record_epochs(node);
         }
         News { is_reachable_again, shards }
     }
@@ -302,12 +296,11 @@ impl View {
         }
     }
 
-    fn record_epochs(&mut self, node: NodeId, now: Micros) {
+    fn record_epochs(&mut self, node: NodeId) {
         let mut record = |node, peer: &Peer| {
             let reports = peer.reachable().into_iter().flat_map(|it| it.outline.reports());
             let periods = reports.filter_map(|it| Some((it.shard, it.serving_period()?)));
-            periods
-                .fold(false, |any, (shard, it)| self.epochs.on_report(node, shard, it, now) | any)
+            periods.fold(false, |any, (shard, it)| self.epochs.on_report(node, shard, it) | any)
         };
         // The shard has not gone back with this member if another still serves in the later epoch.
         if record(node, &self.nodes[usize::from(node)]) {

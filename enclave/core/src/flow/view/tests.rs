@@ -37,7 +37,7 @@ fn a_member_that_takes_no_record_makes_a_write_doubtful_only_where_it_is_needed(
         let status = Status { alarms, ..status(0, vec![Report { standing, ..serving(0, 1) }]) };
         let settings = Settings::new(vec![membership.clone()], [0; 32]);
         let mut view = View::new(4, &[]);
-        view.publish(status, &[], &settings, 0);
+        view.publish(status, &[], &settings);
         [0, 1, 2].map(|lowest| view.prospect(0, &membership, |node| node >= lowest))
     };
     let well = serving(0, 1).standing;
@@ -105,11 +105,11 @@ impl Ring {
         let held = (0..).zip(&self.settings.memberships).filter(|(_, it)| it.contains(node));
         let reports = held.map(|(shard, _)| Report { shard, ..serving(0, process) }).collect();
         self.views[usize::from(node)] = View::new(node, &[]);
-        self.views[usize::from(node)].publish(status(process, reports), &[], &self.settings, 0);
+        self.views[usize::from(node)].publish(status(process, reports), &[], &self.settings);
     }
 
     fn change(&mut self, node: usize, report: Report) {
-        self.views[node].publish(status(1, vec![report]), &[], &self.settings, 0);
+        self.views[node].publish(status(1, vec![report]), &[], &self.settings);
     }
 
     fn answer(&self, asker: NodeId, peer: NodeId) -> Changes {
@@ -163,7 +163,7 @@ fn eras_fences_and_alarms_are_news_for_every_node() {
     }
     assert_eq!(ring.views[10].epochs.news(None)[0].1.era, 2);
     let alarmed = Status { alarms: vec![Alarm::DiskFailing(0)], ..status(1, Vec::new()) };
-    ring.views[0].publish(alarmed, &[], &ring.settings, 0);
+    ring.views[0].publish(alarmed, &[], &ring.settings);
     assert!(ring.has_news(0, 10));
 }
 

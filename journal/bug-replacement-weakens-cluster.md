@@ -17,9 +17,11 @@ Found by independent testing, in three ways.
 
 **The first fix had two holes,** which independent testing found. A rebalance that could mend nothing still gave the quorums the new racks, and so ended the warning. A cell in which a node has changed its rack is now also held to what its first machines' racks survived. And a notary machine that had come into the site took another spare there, since the rule went by its present rack. `rebalance_clears_weakened.py` and `notary_stays_in_the_site.py` show those.
 
+That in turn made a false alarm of `rebalance --racks`, which left the old name on the first machine. It now renames that too (`renamed_racks_weaken_falsely.py`). A cluster whose racks 0.5.0 renamed after a replacement needs that command once more.
+
 **Options that were dropped.** A spare that is a notary machine from the start has no state folder, so it could not save the manifest that gives it its number. To set the flag in the replacement would have left out the clusters that are already affected. To give the memberships the spare's rack at once is a change of quorums, which needs a move.
 
-**Tests.** `tools/plan/tests/plan/weaknesses.rs`, the planner's `notary_machines_that_were_given_replicas_give_them_up_and_take_back_the_notaries`, and in `testing/bugs/mended`: `salvage_after_spare_from_other_rack.py`, `replaced_notaries_move_into_the_site.py` and `keeper_hides_lost_rack_safety.py`. The last follows the advice, turns the rack off, and demands every write.
+**Tests.** `tools/plan/tests/plan/weaknesses.rs`, the planner's `notary_machines_that_were_given_replicas_give_them_up_and_take_back_the_notaries`, and in `testing/bugs/mended`: `salvage_after_spare_from_other_rack.py`, `salvage_after_spare_and_rebalance.py`, `replaced_notaries_move_into_the_site.py` and `keeper_hides_lost_rack_safety.py`. The last follows the advice, turns the rack off, and demands every write.
 
 **What remains.** Until the rebalance, two true disks that the quorums count as one rack are not enough for a salvage. The report says so.
 

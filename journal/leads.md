@@ -101,6 +101,5 @@ None of these is traced.
 - The keeper may replace a running node of another history.
 - `import --restore deleted` overwrites `LOST` keys, after which `pawl lost --export` no longer offers their candidates.
 - A node that accepts a connection and hangs up counts as off for a salvage. A disk that a salvage first saw with unread files may come back older unnoticed.
-- `rebalance --racks` leaves the old rack names on replaced machines, which may keep a small cluster `WEAKENED`.
 - A watcher that pauses for 2.5 s between the parts of a long reply gets "too many requests" from an idle cluster. It misses nothing.
 - Cluster clients got `TRYAGAIN` for up to 2 s after a silent node returned. Eleven writes were refused under wrong clocks, and were not traced.

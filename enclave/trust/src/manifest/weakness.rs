@@ -77,6 +77,17 @@ impl Manifest {
         &self.nodes[usize::from(node)].rack
     }
 
+    /// The operator's word on where the node stands and belongs. A notary machine that has come into the site still
+    /// belongs outside it.
+    pub fn name_rack(&mut self, node: NodeId, rack: &str) {
+        let has_strayed = self.rack(node) != self.first_machine(node).rack;
+        if !(has_strayed && self.is_notary_machine(node)) {
+            let first = usize::from(self.node_of(node));
+            self.nodes[first].rack = rack.into();
+        }
+        self.nodes[usize::from(node)].rack = rack.into();
+    }
+
     /// The racks of the nodes that may hold replicas. One of those that moves in with a notary machine does not make
     /// that rack a part of the site.
     fn site(&self) -> BTreeSet<&str> {

@@ -116,7 +116,7 @@ impl Operation<'_> {
         );
         let mut placed = Vec::new();
         for (node, rack) in nodes.into_iter().zip(racks.iter().map(|rack| rack.trim())) {
-            self.manifest.nodes[usize::from(node)].rack = rack.into();
+            self.manifest.name_rack(node, rack);
             let host = &self.fleet.folder().addresses[usize::from(node)].client.host;
             placed.push(pawl_plan::Placed::node(node, host, rack));
         }

@@ -26,9 +26,13 @@ To close it at once would be simplest. But a folder that has merged a colleague'
 | A node passes over a genuine manifest in a race with its renumbering | The first manifest has ended the process. Any later one now closes its link |
 | A manifest in an introduction skips the check of its sender's list | The node keeps its own list, and serves only after a witness or an order. A witness's hello must have a list that agrees. The operator's list was not held to that: a refusal was discarded, and its orders were obeyed. Now they are not |
 | A node with old keys misses a retirement or a replacement | It has lost its links at the switch of keys, which comes first |
-| A keeper's `replace` beside a colleague's `certificate --host` leaves a node behind | That is an amendment that does not fit. A node that fetched a newer manifest from a peer that refused it also used to drop that, unless it changed its number. It now takes one of its own history |
+| A keeper's `replace` beside a colleague's `certificate --host` leaves a node behind | That is an amendment that does not fit, so the next link brings the whole |
 
 These were settled by reading and by the tests of each case, and have no scripts of their own.
+
+## A manifest that no link announced
+
+A node whose call is refused fetches that peer's manifest, and takes it only if it changes its number or has no place for it. We tried taking any of its own history. A retired node on an old manifest then exited at once, and `pawl chaos move-replayed` could no longer ask one for a value, so it failed. That was undone: no frame relies on the fetched manifest, and the peers that have it refuse the node.
 
 ## In the simulator
 

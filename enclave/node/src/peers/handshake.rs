@@ -158,10 +158,7 @@ fn ask_whether_replaced(node: &Node, peer: NodeId) {
                  in it. To use its machine again, run `pawl add`"
             );
             node.stop.try_send(Err(cause)).ok();
-        } else if manifest.history == roster.manifest.history
-            || manifest.node_of(machine) != node.id
-        {
-            // Only a hello says whether another history is disputed.
+        } else if manifest.node_of(machine) != node.id {
             node.offer_manifest(manifest.into_signed(), &Identity::Node(peer)).ok();
         }
     }

@@ -176,9 +176,13 @@ impl Task {
         let shared = Arc::clone(&self.shared);
         let losses = shared.losses.load(SeqCst);
         shared.keep_reserve();
-        if shared.health.is_full() && shared.kept.is_awaited() {
-            shared.with_reserve(|| shared.keep_as_asked())?;
-        }
+        let keep = || {
+            shared.keep_as_asked()?;
+            shared.keep_unloaded(|| self.census().held().collect())
+        };
+        keep().or_else(
+            |error| if means_full(&error) { shared.with_reserve(keep) } else { Err(error) },
+        )?;
         let census = self.census();
         let sizes = Sizes::measure(&shared, &census);
         let limit = sizes.limit(shared.catalog.lock().limit);

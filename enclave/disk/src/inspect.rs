@@ -70,6 +70,10 @@ impl Shared {
         if !self.may_drop_foreign.load(SeqCst) || !self.folder.is_locked() {
             return false;
         }
+        // They may be the disk that a salvage found missing at another node.
+        if self.kept.salvage_in_doubt().is_some() {
+            return false;
+        }
         let foreign = self.catalog.lock().take_unclaimed(Instant::now(), needs_room);
         for path in &foreign {
             // The disk may have given bad bytes for a good header.

@@ -11,12 +11,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use parking_lot::{Mutex, MutexGuard};
 use pawl_core::{Epoch, Keeping, Kept, KeptDisk, ShardId};
 
-use self::files::Name;
+use self::files::{Name, segments_kept_for};
 pub use self::read::read_folder;
 use crate::catalog::Closed;
 use crate::folder::{is_named_as_segment, number_in_name, remove, rename};
@@ -30,6 +30,9 @@ pub(crate) struct KeptDisks {
     state: Mutex<State>,
     /// Spares that lock, which every report and every flush would take.
     is_in_use: AtomicBool,
+    /// The highest of each that any shard has [told it of](Keeping).
+    salvage: AtomicU64,
+    confirmed: AtomicU64,
     /// Held while a disk is kept, and while a segment is deleted or replaced. So its files are of one instant.
     changing_files: Mutex<()>,
 }
@@ -67,6 +70,11 @@ impl KeptDisks {
         let (state, names) = (self.state.lock(), (shard, 0)..=(shard, Epoch::MAX));
         let disks = state.disks.range(names.clone()).chain(state.asked.range(names));
         disks.map(|(&(_, salvage), &is_unread)| Kept { salvage, is_unread }).collect()
+    }
+
+    /// The last salvage, unless the operator has called it right.
+    pub fn salvage_in_doubt(&self) -> Option<Epoch> {
+        Some(self.salvage.load(SeqCst)).filter(|&it| it > self.confirmed.load(SeqCst))
     }
 
     pub fn is_awaited(&self) -> bool {
@@ -115,6 +123,13 @@ impl Shared {
 
     /// See [`Log::review_kept`](pawl_core::Log::review_kept).
     pub fn review_kept(&self, shard: ShardId, keeping: Keeping) {
+        // Every poll comes here, so it only reads what the cores share unless there is news.
+        let raise =
+            |known: &AtomicU64, to| known.load(SeqCst) < to && known.fetch_max(to, SeqCst) < to;
+        raise(&self.kept.confirmed, keeping.confirmed);
+        if raise(&self.kept.salvage, keeping.salvage) {
+            self.catalog.lock().wake_checkpointer();
+        }
         if !self.kept.is_in_use.load(SeqCst) {
             return;
         }
@@ -134,6 +149,32 @@ impl Shared {
                 state.is_untidy = true;
             }
         }
+    }
+
+    /// Keeps the segments that this run has not loaded, as a disk of these shards. They may be all that a salvage
+    /// lacked, as on a volume that was mounted late, and the next start would take them for garbage.
+    pub fn keep_unloaded(&self, shards: impl FnOnce() -> Vec<ShardId>) -> io::Result<()> {
+        // The salvage's own name may be taken by the files that were loaded.
+        let Some(name) = self.kept.salvage_in_doubt().map(|it| it - 1) else { return Ok(()) };
+        let unloaded = Vec::from_iter(self.catalog.lock().aside.iter().cloned());
+        if unloaded.is_empty()
+            || self.kept.state.lock().has_files_of(name)
+            || !self.folder.is_locked()
+        {
+            return Ok(());
+        }
+        let (shards, _changing, paths) = (shards(), self.lock_files()?, self.folder.list()?);
+        let kept = self.kept_salvages().into_iter().flat_map(|it| segments_kept_for(it, &paths));
+        let kept = BTreeSet::from_iter(kept);
+        if shards.is_empty() || unloaded.iter().all(|it| kept.contains(it)) {
+            return Ok(());
+        }
+        self.kept.is_in_use.store(true, SeqCst);
+        let disks = BTreeMap::from_iter(shards.into_iter().map(|shard| ((shard, name), false)));
+        self.folder.link(name, &unloaded)?;
+        self.folder.mark(&disks)?;
+        self.kept.state.lock().disks.extend(disks);
+        Ok(())
     }
 
     /// Deletes the files that the operator has given up.

@@ -7,13 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pawl_core::{
-    Content, Contents, Epoch, Finding, Inquiry, Kept, Key, NodeId, Record, RecordHeader, Report,
-    Tag,
+    Content, Contents, Epoch, Finding, Inquiry, Kept, Key, Membership, NodeId, Record,
+    RecordHeader, Report, Tag,
 };
 
 use super::disks::{Ask, Disk, Holding, compare};
 use super::salvage::Salvage;
-use super::{Ledger, Reports};
+use super::{Brought, Ledger, Reports};
 
 /// A register that a redone salvage changes.
 #[derive(Clone, Debug)]
@@ -29,6 +29,7 @@ pub(super) struct Histories<'a> {
     pub ledger: &'a Ledger,
     pub salvage: &'a Salvage,
     pub reports: Reports<'a>,
+    pub brought: &'a Brought,
     /// What was last so before this epoch is left out. That is the last restore, if the operator stays with it.
     pub since: Epoch,
     /// So is a history that a salvage before this one left out. The operator has said that those were right.
@@ -98,30 +99,40 @@ impl Histories<'_> {
         Ok(undone)
     }
 
-    /// Says what has become of each of the `lacked` disks that the redo is about.
-    pub fn account_for(
+    /// Says what has become of each [lacked](crate::lacked) disk that the redo is about.
+    pub fn account_for_lacked(
         &self,
-        mut lacked: Vec<(Epoch, NodeId)>,
+        membership: &Membership,
         ask: &mut impl Ask,
     ) -> Result<Vec<(Fate, Epoch, NodeId)>, NodeId> {
+        let mut lacked = self.ledger.lacked_disks(|it| membership.is_replica(it));
         lacked.retain(|it| it.0 > self.since && it.0 >= self.first_mistake);
         let kept = if lacked.is_empty() { Vec::new() } else { self.kept_disks(true, ask)? };
-        let fate = |(salvage, node)| {
-            let own = self.reports.iter().filter(|it| it.0 == node && !it.1.has_unread_files);
-            // One that was kept sooner is not the disk that the node had by then.
-            let before = self.ledger.past.epoch_before(salvage);
-            let kept = kept
-                .iter()
-                .filter(|it| it.node == node && it.kept.is_some_and(|it| it.salvage > before));
-            let epochs = own.map(|it| self.ledger.epoch_of(&it.1)).chain(kept.map(|it| it.epoch));
-            let fates = epochs.map(|epoch| match epoch {
-                _ if self.ledger.past.has_skipped(epoch) => Fate::OfAnotherHistory,
-                _ if (1..salvage).contains(&epoch) => Fate::InSight,
-                _ => Fate::Missing,
-            });
-            (fates.fold(Fate::Missing, Fate::max), salvage, node)
+        // Most blank disks are just that, and the disks of a read quorum have every write.
+        lacked.retain(|&(salvage, node)| {
+            !(self.ledger.was_blank(salvage, node)
+                && membership.is_read_quorum(|it| self.fate(salvage, it, &kept) == Fate::InSight))
+        });
+        Ok(lacked.into_iter().map(|it| (self.fate(it.0, it.1, &kept), it.0, it.1)).collect())
+    }
+
+    /// Of the disk that this node had at that salvage.
+    fn fate(&self, salvage: Epoch, node: NodeId, kept: &[Disk]) -> Fate {
+        let own = self.reports.iter().filter(|it| it.0 == node && !it.1.has_unread_files);
+        // One that was kept sooner has been overwritten since.
+        let before = self.ledger.past.epoch_before(salvage);
+        let was_its_disk = |it: Kept| {
+            let is_own = it.salvage > before || it.is_unread;
+            self.brought.was_lacked_by(salvage, node, it).unwrap_or(is_own)
         };
-        Ok(lacked.into_iter().map(fate).collect())
+        let kept = kept.iter().filter(|it| it.node == node && it.kept.is_some_and(was_its_disk));
+        let epochs = own.map(|it| self.ledger.epoch_of(&it.1)).chain(kept.map(|it| it.epoch));
+        let fates = epochs.map(|epoch| match epoch {
+            _ if self.ledger.past.has_skipped(epoch) => Fate::OfAnotherHistory,
+            _ if (1..salvage).contains(&epoch) => Fate::InSight,
+            _ => Fate::Missing,
+        });
+        fates.fold(Fate::Missing, Fate::max)
     }
 
     pub fn disputes(&self, ask: &mut impl Ask) -> Result<Vec<Dispute>, NodeId> {
@@ -211,24 +222,12 @@ impl Histories<'_> {
         let is_wanted = |it: &Kept| with_all_kept || self.is_open(*it);
         let may_want_any = with_all_kept || self.ledger.last_ballot() > self.ledger.last_epoch();
         let has_any = |it: &Report| it.has_kept_unread || (it.has_kept && may_want_any);
-        let mut nodes =
-            BTreeSet::from_iter(self.reports.iter().filter(|it| has_any(&it.1)).map(|it| it.0));
-        // The operator may have brought the disk of a machine that has left.
-        if with_all_kept {
-            nodes.extend(self.ledger.lacked_disks(|_| true).iter().map(|it| it.1));
+        let mut names = Vec::from_iter(self.brought.names().filter(|_| with_all_kept));
+        for &(node, _) in self.reports.iter().filter(|it| has_any(&it.1)) {
+            let Some(Finding::Kept(all)) = ask(node, Inquiry::Kept) else { return Err(node) };
+            names.extend(all.into_iter().filter(is_wanted).map(|it| (node, it)));
         }
-        let mut kept = Vec::new();
-        for node in nodes {
-            let all = match ask(node, Inquiry::Kept) {
-                Some(Finding::Kept(all)) => all.into_iter().filter(is_wanted),
-                _ if self.reports.iter().any(|it| it.0 == node) => return Err(node),
-                _ => continue,
-            };
-            for it in all {
-                kept.push(Disk::kept_by(node, it, self.ledger, ask)?);
-            }
-        }
-        Ok(kept)
+        names.into_iter().map(|(node, kept)| Disk::kept_by(node, kept, self.ledger, ask)).collect()
     }
 
     /// The base, and then each history that disagrees with it, the latest first.

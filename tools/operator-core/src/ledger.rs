@@ -8,6 +8,7 @@ use pawl_core::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::lacked::Lacks;
 use super::past::ShardPast;
 use super::salvage::Salvage;
 use super::{Goal, Issuer, Reports};
@@ -64,7 +65,7 @@ pub struct Ledger {
     pub(super) replaced_resets: BTreeMap<Epoch, Epoch>,
     /// The replicas whose disks each salvage [lacked](crate::lacked).
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub(super) lacked: BTreeMap<Epoch, BTreeSet<NodeId>>,
+    pub(super) lacked: BTreeMap<Epoch, Lacks>,
     /// The operator has said that the salvages up to this ballot were right.
     #[serde(default)]
     pub(super) confirmed: Epoch,
@@ -381,9 +382,7 @@ impl Ledger {
         let mut absent = BTreeSet::from_iter(membership.members().iter().copied());
         absent.retain(|node| vouch.members.iter().all(|it| it.0 != *node));
         if let Some(salvage) = salvage {
-            let replicas = membership.members().iter().filter(|&&it| membership.is_replica(it));
-            let lacked = replicas.filter(|it| !salvage.read_whole.contains(it));
-            self.record_lacked(vouch.epoch, lacked.copied().collect());
+            self.record_lacked(vouch.epoch, salvage, membership);
             self.past.extend_to(salvage.latest, salvage.latest);
             self.past.record(
                 vouch.epoch,

@@ -43,7 +43,7 @@ use pawl_core::{
     Prefixes, Record, Report, ShardId, Standing, StoredRecord, serving_peers,
 };
 
-pub use self::brought::Brought;
+pub use self::brought::{Brought, Tenure};
 pub use self::confirmation::Confirmations;
 pub use self::disputes::Dispute;
 use self::equals::Sources;
@@ -363,6 +363,7 @@ impl Procedure {
         if self.goal == Goal::Salvage && !self.can_do_with(ledger, &connected) {
             return Err(Obstacle::Interrupted);
         }
+        ledger.complete_lacked(&self.membership, reports);
         let members = connected.iter().map(|(node, report)| (*node, report.incarnation)).collect();
         let ballot = ledger.next_ballot(self.issuer);
         if self.goal == Goal::Salvage && self.redo != Some(true) {
@@ -510,9 +511,6 @@ impl Procedure {
         }
         let era = ledger.next_era(self.goal, attempt.ballot);
         let epoch = attempt.ballot;
-        if self.redo == Some(false) {
-            ledger.confirm(ledger.last_epoch());
-        }
         let vouch = Vouch { epoch, members: attempt.members, digest, era };
         ledger.record_vouch(
             vouch,

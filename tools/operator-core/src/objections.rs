@@ -8,7 +8,7 @@ use super::disputes::{Dispute, Fate, Histories};
 use super::links::shows_all;
 use super::revival::{Revival, find_revivals};
 use super::salvage::Salvage;
-use super::{Goal, Ledger, Notes, Procedure, Reports};
+use super::{Brought, Goal, Ledger, Notes, Procedure, Reports};
 
 /// What the operator has said. Each answers one objection, and none implies another.
 #[derive(Clone, Copy, Debug, Default)]
@@ -100,6 +100,7 @@ impl SalvageChoices {
         notes: &Notes,
         membership: &Membership,
         reports: Reports,
+        brought: &Brought,
         mut ask: impl FnMut(NodeId, Inquiry) -> Option<Finding>,
     ) -> Result<Vec<Objection>, NodeId> {
         let mut found = Vec::new();
@@ -124,10 +125,9 @@ impl SalvageChoices {
         if !self.revive_deleted && has_registers && untold.lacks_a_reset(&salvage) {
             found.push(Objection::UndoesRemoval);
         }
-        let histories = self.histories(&ledger, &salvage, reports);
+        let histories = self.histories(&ledger, &salvage, reports, brought);
         if self.redo == Some(true) {
-            let lacked = ledger.lacked_disks(|it| membership.is_replica(it));
-            let lacked = histories.account_for(lacked, &mut ask)?;
+            let lacked = histories.account_for_lacked(membership, &mut ask)?;
             let missing =
                 lacked.iter().filter(|it| it.0 == Fate::Missing && !self.despite_missing_disks);
             for disks in Vec::from_iter(missing).chunk_by(|one, next| one.1 == next.1) {
@@ -169,13 +169,14 @@ impl SalvageChoices {
         self,
         ledger: &Ledger,
         reports: Reports,
+        brought: &Brought,
         mut ask: impl FnMut(NodeId, Inquiry) -> Option<Finding>,
     ) -> Result<Vec<Dispute>, NodeId> {
         if self.redo != Some(true) {
             return Ok(Vec::new());
         }
         let (ledger, salvage) = self.rehearse(ledger, reports);
-        self.histories(&ledger, &salvage, reports).disputes(&mut ask)
+        self.histories(&ledger, &salvage, reports, brought).disputes(&mut ask)
     }
 
     /// The writes of revoked passwords that the salvage could bring back.
@@ -208,7 +209,8 @@ impl SalvageChoices {
         mut ask: impl FnMut(NodeId, Inquiry) -> Option<Finding>,
     ) -> Result<Vec<(NodeId, Report)>, NodeId> {
         let (ledger, salvage) = self.rehearse(ledger, reports);
-        let histories = self.histories(&ledger, &salvage, reports);
+        let none = Brought::default();
+        let histories = self.histories(&ledger, &salvage, reports, &none);
         let mut kept = reports.to_vec();
         for &member in unwanted {
             let rest = Vec::from_iter(kept.iter().copied().filter(|it| it.0 != member));
@@ -235,6 +237,7 @@ impl SalvageChoices {
         }
         if self.redo == Some(false) {
             ledger.accept_gathering(reports);
+            ledger.confirm(ledger.last_epoch());
         }
     }
 
@@ -252,6 +255,7 @@ impl SalvageChoices {
         ledger: &'a Ledger,
         salvage: &'a Salvage,
         reports: Reports<'a>,
+        brought: &'a Brought,
     ) -> Histories<'a> {
         let stays_with_restore = self.redo == Some(true) && self.keep_other_history == Some(false);
         let since = if stays_with_restore { ledger.past.last_restore(salvage.latest) } else { 0 };
@@ -259,7 +263,7 @@ impl SalvageChoices {
             Mistakes::Since(first) if self.redo == Some(true) => first,
             _ => 0,
         };
-        Histories { ledger, salvage, reports, since, first_mistake }
+        Histories { ledger, salvage, reports, brought, since, first_mistake }
     }
 
     fn rehearse(self, ledger: &Ledger, reports: Reports) -> (Ledger, Salvage) {

@@ -4,12 +4,13 @@
 //! [lacked disks](crate::lacked) goes with them.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_core::{Epoch, NodeId, Record, ShardId, ShardRuns};
+use pawl_core::{Epoch, Record, ShardId, ShardRuns};
 
+use super::lacked::Lacks;
 use super::past::Erasure;
 use super::{Ledger, Past};
 
@@ -28,7 +29,7 @@ enum Removal {
     /// A reset that the removal of this later epoch has made needless.
     Replaced(ShardId, Epoch),
     /// The salvage of this epoch lacked these nodes' disks.
-    Lacked(ShardRuns, BTreeSet<NodeId>),
+    Lacked(ShardRuns, Lacks),
     /// The salvages up to this ballot were right.
     Confirmed(ShardRuns),
 }

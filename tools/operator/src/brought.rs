@@ -1,12 +1,11 @@
 //! Reads the folders that `pawl salvage --redo --disk` names, each with its own machine's keys.
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use pawl_core::{NodeId, Settings, ShardId};
-use pawl_operator_core::{Brought, Ledger};
+use pawl_core::{Epoch, NodeId, Settings};
+use pawl_operator_core::{Brought, Ledger, Tenure};
 use pawl_trust::{Enclave, FileEnclave, Manifest};
 
 /// The ledgers and the result are indexed by shard.
@@ -32,30 +31,43 @@ fn add(
 ) -> anyhow::Result<()> {
     let enclave: Arc<dyn Enclave> = Arc::new(FileEnclave::open(&dir.join("enclave.json"))?);
     ensure!(enclave.authority().cluster == manifest.cluster, "it is of another cluster");
-    let node = last_number_of(enclave.node(), manifest);
-    let last_lacked = |(shard, ledger): (ShardId, &Ledger)| {
-        Some((shard, ledger.last_to_lack(node, manifest.membership(shard))?))
-    };
-    let salvages = BTreeMap::from_iter((0..).zip(ledgers).filter_map(last_lacked));
-    ensure!(!salvages.is_empty(), "no salvage is known to have lacked the disk of node {node}");
-
     let settings = Arc::new(Settings {
         digest_key: enclave.digest_keys()[0],
         other_digest_keys: enclave.digest_keys(),
         ..Settings::new(manifest.memberships().to_vec(), enclave.first_digest_key())
     });
-    let (state, shards) = (dir.join("state"), Vec::from_iter(salvages.keys().copied()));
+    let (state, shards) = (dir.join("state"), Vec::from_iter(manifest.shard_ids()));
     let disks = pawl_disk::read_folder(&state, &enclave.disk_keys(), &shards, &settings)
         .with_context(|| format!("cannot read {}", state.display()))?;
+    let (tenure, mut has_any) = (tenure_of(enclave.node(), manifest), false);
     for (shard, disk) in disks {
-        brought[usize::from(shard)].add((salvages[&shard], node), disk.into());
+        let shard = usize::from(shard);
+        has_any |= brought[shard].add(&ledgers[shard], &tenure, disk.into());
     }
+    ensure!(has_any, "nothing that can be read there is from before a salvage");
     Ok(())
 }
 
-/// A machine that has been replaced has its spare's number now.
-fn last_number_of(machine: NodeId, manifest: &Manifest) -> NodeId {
+fn tenure_of(machine: NodeId, manifest: &Manifest) -> Tenure {
+    // A machine that has been replaced has its spare's number now.
     let now = manifest.node_of(machine);
-    let mut replacements = manifest.cells.iter().flat_map(|it| &it.machines.replacements);
-    replacements.find(|it| it.spare == now).map_or(now, |it| it.node)
+    let mut all = manifest.cells.iter().flat_map(|it| &it.machines.replacements);
+    let node = all.find(|it| it.spare == now).map_or(now, |it| it.node);
+    let mut later = machines_of(node, manifest).skip_while(|it| it.0 != machine).map(|it| it.1);
+    let [from, until, next] = [(); 3].map(|()| later.next().unwrap_or(u64::MAX));
+    Tenure { node, own: from..until, successors: until..next }
+}
+
+/// Oldest first, each with the serial of the manifest that gave it the number.
+fn machines_of(node: NodeId, manifest: &Manifest) -> impl Iterator<Item = (NodeId, u64)> {
+    let all = manifest.cells.iter().flat_map(|it| &it.machines.replacements);
+    let spares = all.filter(move |it| it.node == node).map(|it| (it.spare, it.serial));
+    [(node, 0)].into_iter().chain(spares)
+}
+
+/// For a node that had been replaced before this salvage, a sentence that names its folders.
+pub(crate) fn name_machines(manifest: &Manifest, node: NodeId, salvage: Epoch) -> Option<String> {
+    let machines = Vec::from_iter(machines_of(node, manifest).filter(|it| it.1 < salvage));
+    let [.., (earlier, _), (then, _)] = machines[..] else { return None };
+    Some(format!(" Node {node} then ran from node-{then}, which had replaced node-{earlier}."))
 }

@@ -4,6 +4,7 @@ use anyhow::ensure;
 use pawl_core::ShardId;
 use pawl_operator_core::{Brought, Notes, Objection, SalvageChoices};
 
+use crate::brought::name_machines;
 use crate::fleet::Fleet;
 use crate::ledgers::Ledgers;
 use crate::survey::Survey;
@@ -25,7 +26,8 @@ pub(crate) fn refuse_if_any(
             notes,
             survey.membership(shard),
             reports,
-            brought[usize::from(shard)].beside(reports, ask, |it| access.is_revoked(it)),
+            &brought[usize::from(shard)],
+            brought[usize::from(shard)].beside(ask, |it| access.is_revoked(it)),
         )
     })?;
     let objections =
@@ -86,12 +88,17 @@ fn explain(
             words::salvage(choices.mistakes.first())
         ),
         Objection::RedoLacksDisks(ballot, nodes) => format!(
-            "{} lacked the disk of {}, and so would this redo: {shards}.\n  \
+            "{} lacked the disk of {}, and so would this redo: {shards}.{}\n  \
              It may have the only copy of a write. Start the node on that disk, with all its files readable, and run this again.\n  \
              If its machine has been replaced or retired, copy that machine's folder here, and add --disk FOLDER.\n  \
              If the disk is gone or damaged, add --despite-missing-disks.",
             words::salvage(ballot),
-            words::list("node", nodes)
+            words::list("node", nodes.iter().copied()),
+            String::from_iter(nodes.iter().filter_map(|&it| name_machines(
+                &survey.roster.manifest,
+                it,
+                ballot
+            )))
         ),
         Objection::ProvenLoss => format!(
             "too few disks of {shards} are intact, as the report shows.\n  \

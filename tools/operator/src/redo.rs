@@ -26,8 +26,9 @@ pub(crate) fn compare(
 ) -> anyhow::Result<BTreeMap<ShardId, Vec<Dispute>>> {
     let access = &fleet.folder().access;
     let disputes = inquiry::of_each_shard(fleet, shards, |shard, reports, ask| {
-        let ask = brought[usize::from(shard)].beside(reports, ask, |it| access.is_revoked(it));
-        choices.disputes(&ledgers.shards()[usize::from(shard)], reports, ask)
+        let brought = &brought[usize::from(shard)];
+        let ask = brought.beside(ask, |it| access.is_revoked(it));
+        choices.disputes(&ledgers.shards()[usize::from(shard)], reports, brought, ask)
     })?;
     if choices.redo == Some(true) && disputes.values().all(Vec::is_empty) {
         println!(
@@ -96,7 +97,10 @@ pub(crate) fn refuse_to_drop_kept(
 /// For a command that shuts this node's machine out.
 pub(crate) fn advise_keeping_folder(survey: &Survey, ledgers: &[Ledger], node: NodeId) {
     let was_lacked = |(shard, ledger): (ShardId, &Ledger)| {
-        ledger.last_to_lack(node, survey.membership(shard)).is_some()
+        ledger
+            .lacked_disks(|it| survey.membership(shard).is_replica(it))
+            .iter()
+            .any(|it| it.1 == node)
     };
     if (0..).zip(ledgers).any(was_lacked) {
         println!(
@@ -113,14 +117,17 @@ pub(crate) fn discard_kept(
     consent: &crate::Consent,
 ) -> anyhow::Result<()> {
     let survey = &fleet.survey;
+    let foreign =
+        Vec::from_iter(survey.present().filter(|it| it.1.has_foreign_files).map(|it| it.0));
     let (mut shards, mut lacked, mut told) =
         (Vec::new(), BTreeSet::new(), ledgers.shards().to_vec());
     for (shard, ledger) in
         (0..).zip(&mut told).filter(|it| named.is_empty() || named.contains(&it.0))
     {
         let own = ledger.lacked_disks(|it| survey.membership(shard).is_replica(it));
-        if survey.has_witnesses(shard) && !(own.is_empty() && holders(survey, &[shard]).is_empty())
-        {
+        let holds_any = !holders(survey, &[shard]).is_empty()
+            || (!foreign.is_empty() && ledger.keeping().wants(0));
+        if survey.has_witnesses(shard) && (holds_any || !own.is_empty()) {
             shards.push(shard);
             lacked.extend(own.iter().map(|it| it.1));
             ledger.confirm(ledger.last_ballot());
@@ -139,6 +146,9 @@ pub(crate) fn discard_kept(
             "A salvage lacked the disk of {}, which --redo would ask for.",
             words::list("node", lacked)
         );
+    }
+    if !(foreign.is_empty() || shards.is_empty()) {
+        println!("Another node's files are kept too, on {}.", words::list("node", foreign));
     }
     if shards.is_empty() || !consent.ask("give them up")? {
         return Ok(());
@@ -170,6 +180,24 @@ pub(crate) fn discard_kept(
         );
         fleet.send(orders.into_iter().collect());
         std::thread::sleep(Duration::from_micros(pawl_core::INTERVAL));
+    }
+}
+
+/// For a salvage with `--no-redo`, whose word is in the ledgers. Kept files may have filled a disk that it needs.
+pub(crate) fn free_full_disks(fleet: &mut Fleet, ledgers: &Ledgers, shards: &[ShardId]) {
+    let mut orders = BTreeMap::<_, Orders>::new();
+    for (node, report) in shards.iter().flat_map(|&it| fleet.survey.reports(it)) {
+        if report.has_kept && fleet.survey.is_unwritable(node) {
+            let (shard, incarnation) = (report.shard, report.incarnation);
+            let ballot = ledgers.shards()[usize::from(shard)].keeping().confirmed;
+            let order = Order { shard, incarnation, ballot, action: Action::Discard };
+            orders.entry(node).or_insert(Orders { replicas: Vec::new() }).replicas.push(order);
+        }
+    }
+    let nodes = Vec::from_iter(orders.keys().copied());
+    if !nodes.is_empty() {
+        fleet.send(orders.into_iter().collect());
+        fleet.wait_until(2 * PATIENCE, |survey| nodes.iter().all(|&it| !survey.is_unwritable(it)));
     }
 }
 

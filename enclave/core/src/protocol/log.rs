@@ -138,7 +138,7 @@ pub trait Log {
         None
     }
 
-    /// A replica that serves, or hears from some that do, says which kept disks are still wanted. None goes while there are unread files.
+    /// A replica says which kept disks are still wanted. None goes while there are unread files.
     fn review_kept(&self, _shard: ShardId, _keeping: Keeping) {}
 
     /// The disk lacks records of this shard that were [deferred](Log::defer).

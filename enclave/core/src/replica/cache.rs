@@ -42,6 +42,10 @@ impl KeptDisk {
         self.stamp.epoch
     }
 
+    pub fn is_blank(&self) -> bool {
+        self.stamp.epoch == 0 && self.table.usage().registers == 0
+    }
+
     /// For an inquiry that names it.
     pub fn answer(&self, inquiry: Inquiry, is_revoked: impl Fn(PasswordId) -> bool) -> Finding {
         inquiry.answer(&self.table, self.stamp, Vec::new(), is_revoked)

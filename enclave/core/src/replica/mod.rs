@@ -53,9 +53,9 @@ use crate::protocol::log::NoDisk;
 use crate::protocol::unique::Unique;
 use crate::table::{Table, Visit, fetch_start};
 use crate::{
-    Action, Entry, Epoch, Finding, HashRange, Incarnation, Inquiry, Key, Limits, Log, Membership,
-    Message, Micros, NodeId, Order, Outbox, PasswordId, Position, ProcessNumber, Pull, Record,
-    Refusal, Report, RoundId, Settings, ShardId, Source, Standing, Tag, serving_peers,
+    Action, Entry, Epoch, Finding, HashRange, Incarnation, Inquiry, Keeping, Key, Limits, Log,
+    Membership, Message, Micros, NodeId, Order, Outbox, PasswordId, Position, ProcessNumber, Pull,
+    Record, Refusal, Report, RoundId, Settings, ShardId, Source, Standing, Tag, serving_peers,
 };
 
 /// What a request reads comes first, here and in [`Serving`], so that it lies in adjacent cache lines.
@@ -400,6 +400,9 @@ impl Replica {
             (Action::Discard, State::Serving(serving)) => {
                 serving.keeping.confirmed = serving.keeping.confirmed.max(order.ballot);
                 log.review_kept(self.me.shard, serving.keeping);
+            }
+            (Action::Discard, State::Recovering(_) | State::Fenced(_)) => {
+                log.review_kept(self.me.shard, Keeping { salvage: 0, confirmed: order.ballot });
             }
             (Action::Vouch { digest, era, keeping }, State::Fenced(fenced))
                 if fenced.ballot() == order.ballot =>

@@ -124,10 +124,6 @@ impl Recovering {
         let Stage::Copying(witnesses) = &self.stage else { return };
         let (epoch, _) = serving_peers(peers);
         let (keeping, shard) = (keeping_of(epoch, peers), context.me.shard);
-        // The disk may be too full for a recovery until the operator gives up what it has kept.
-        if keeping.confirmed > 0 {
-            context.log.review_kept(shard, keeping);
-        }
         if !keep_if_wanted(&self.rebuild, keeping, shard, context.log) {
             return;
         }
@@ -152,6 +148,10 @@ pub(super) fn keep_if_wanted(
     shard: ShardId,
     log: &dyn Log,
 ) -> bool {
+    // The disk may be too full to go on until it has heard what the operator has given up.
+    if keeping != Keeping::default() {
+        log.review_kept(shard, keeping);
+    }
     let stamp = disk.logged.stamp;
     let last = stamp.epoch.max(stamp.gathered).max(disk.cached().highest_epoch());
     let is_wanted = (last > 0 || log.has_unread_files()) && keeping.wants(last);

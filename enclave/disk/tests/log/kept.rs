@@ -87,6 +87,22 @@ fn a_segment_that_only_a_recovery_did_without_is_not_kept() {
 }
 
 #[test]
+fn but_it_is_while_a_salvage_is_in_doubt() {
+    let state = tempdir().unwrap();
+    Store::open(state.path()).write([0], 1);
+    let segment = &files(state.path())[0];
+    let store = open_without(state.path(), segment);
+    store.log.review_kept(0, SALVAGED);
+    commit(&store);
+    drop(store);
+
+    let store = Store::open(state.path());
+    let _checkpointer = store.checkpoint();
+    wait_until(|| !segment.exists());
+    assert_eq!(records_of(&store, 0, store.log.kept(0)[0]), [record(0, 1)]);
+}
+
+#[test]
 fn the_operators_word_discards_each_shards_and_the_files_go_with_the_last() {
     let state = tempdir().unwrap();
     let store = Store::open(state.path());

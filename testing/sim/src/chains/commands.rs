@@ -261,6 +261,9 @@ impl Chain<'_> {
         }
         self.desk.save(ledgers);
         self.lacked.extend(self.off.iter().filter(|_| !halted.is_empty()).map(|it| it.0));
+        let reports = halted.iter().flat_map(|&it| self.shards[it].reports(&self.members(it)));
+        let blank = reports.filter(|it| it.1.disk_epoch == 0 && it.1.usage.registers == 0);
+        self.lacked.extend(Vec::from_iter(blank.map(|it| it.0)));
         let number = self.fresh_number();
         self.events.extend((!halted.is_empty()).then_some(Event::Salvaged(number)));
         self.note_if(!halted.is_empty() && !self.is_down(), Met::SalvageBesideShardsThatServe);

@@ -46,7 +46,7 @@ impl Chain<'_> {
         self.cut_power();
         self.admit_nodes();
         let redo = SalvageChoices { redo: Some(true), accept_loss: true, ..Default::default() };
-        if self.lacks_disks(&held, redo) {
+        if self.lacks_disk(node, &held, redo) {
             self.require(self.off.is_some() || old_machine.is_some(), || {
                 "that disk is in sight".into()
             });
@@ -54,7 +54,7 @@ impl Chain<'_> {
             self.off = None;
             old_machine.iter().for_each(|disks| self.bring(node, disks));
             self.admit_nodes();
-            let asks_again = self.lacks_disks(&held, redo);
+            let asks_again = self.lacks_disk(node, &held, redo);
             self.require(!asks_again, || "it has been given that disk".into());
         }
         let mistaken = self.model.clone();
@@ -75,11 +75,13 @@ impl Chain<'_> {
         }
     }
 
-    fn lacks_disks(&mut self, shards: &[usize], redo: SalvageChoices) -> bool {
+    fn lacks_disk(&mut self, node: NodeId, shards: &[usize], redo: SalvageChoices) -> bool {
         let choices =
             SalvageChoices { mistakes: Mistakes::Since(self.first_ballot_of_mistake), ..redo };
         let objections = Vec::from_iter(shards.iter().flat_map(|&it| self.objections(it, choices)));
-        objections.iter().any(|it| matches!(it, Objection::RedoLacksDisks(..)))
+        objections
+            .iter()
+            .any(|it| matches!(it, Objection::RedoLacksDisks(_, nodes) if nodes.contains(&node)))
     }
 
     /// It has no witnesses then, so it is the resume that overwrites its disk.

@@ -94,7 +94,7 @@ struct Chain<'a> {
     manifests: Vec<Manifest>,
     /// A node that is off, and the events that it has seen.
     off: Option<(NodeId, Vec<Event>)>,
-    /// The nodes that have been off for a salvage.
+    /// The nodes that have been off or blank for a salvage.
     lacked: BTreeSet<NodeId>,
     /// The one in use.
     desk: Desk,

@@ -7,7 +7,7 @@ use pawl_core::{
     PasswordId, QuorumRule, RackId,
 };
 use pawl_operator_core::{
-    Dispute, Goal, Issuer, Objection, Procedure, Revival, SalvageChoices, Step,
+    Dispute, Goal, Issuer, Objection, Procedure, Revival, SalvageChoices, Step, Tenure,
 };
 
 use super::{ALL, NOTARIES, Script};
@@ -68,9 +68,15 @@ impl Script {
     /// What a salvage of these members would ask the operator.
     pub fn objections(&self, choices: SalvageChoices, nodes: &[NodeId]) -> Vec<Objection> {
         let reports = self.reports(nodes);
-        let ask = self.brought.beside(&reports, |node, it| self.inquire(node, it), |_| false);
-        let found =
-            choices.objections(&self.ledger, &self.keeper.notes, self.membership(), &reports, ask);
+        let ask = self.brought.beside(|node, it| self.inquire(node, it), |_| false);
+        let found = choices.objections(
+            &self.ledger,
+            &self.keeper.notes,
+            self.membership(),
+            &reports,
+            &self.brought,
+            ask,
+        );
         found.expect("every member answers")
     }
 
@@ -89,18 +95,18 @@ impl Script {
     /// What a salvage of these members would change in its base, which is nothing unless it is a redo.
     pub fn disputes(&self, choices: SalvageChoices, nodes: &[NodeId]) -> Vec<Dispute> {
         let reports = self.reports(nodes);
-        let ask = self.brought.beside(&reports, |node, it| self.inquire(node, it), |_| false);
-        choices.disputes(&self.ledger, &reports, ask).expect("every member answers")
+        let ask = self.brought.beside(|node, it| self.inquire(node, it), |_| false);
+        choices.disputes(&self.ledger, &reports, &self.brought, ask).expect("every member answers")
     }
 
     /// As `--disk` does, with the folder of a machine that was this node.
     pub fn bring(&mut self, node: NodeId, image: Image) {
-        let Some(salvage) = self.ledger.last_to_lack(node, self.membership()) else { return };
+        let tenure = Tenure { node, own: 0..u64::MAX, successors: 0..0 };
         let (disk, settings) = (Disk::new(image), &self.settings);
         let own = Arc::new(KeptDisk::new(disk.load(0, settings), true));
         let kept =
             disk.kept(0).into_iter().filter_map(|it| disk.read_kept(0, it.salvage, settings));
-        kept.chain([own]).for_each(|it| self.brought.add((salvage, node), it));
+        kept.chain([own]).for_each(|it| _ = self.brought.add(&self.ledger, &tenure, it));
     }
 
     /// As `pawl salvage` begins one, once the operator has agreed.

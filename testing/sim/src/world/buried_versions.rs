@@ -68,6 +68,7 @@ impl World {
             &Default::default(),
             self.membership(shard),
             &reports,
+            &Default::default(),
             ask,
         );
         let named = found.into_iter().flatten().find_map(|it| match it {

@@ -2,7 +2,7 @@
 
 use pawl_core::{Action, Failure, NodeId, Order, Outcome, Prefixes, Record, Tag, Test, Write};
 use pawl_operator_core::Goal::{Resume, Salvage, Stop};
-use pawl_operator_core::{Mistakes, Objection, Procedure, SalvageChoices, Step};
+use pawl_operator_core::{Mistakes, Objection, Procedure, Removals, SalvageChoices, Step};
 use pawl_sim::Image;
 use pawl_sim::script::*;
 
@@ -366,6 +366,55 @@ fn kept_disks_go_only_at_the_operators_word() {
         discard(&mut shard);
         assert!(keepers(&shard).is_empty());
     }
+}
+
+#[test]
+fn a_later_salvage_brings_back_nothing_that_a_restore_of_running_nodes_dropped() {
+    let mut shard = Script::serving(5, 4);
+    let (backup, folder) = (shard.disks(), shard.ledger.clone());
+    write(&mut shard, Some((2, Some("dropped"))), false);
+    let later = shard.disks();
+    shard.ledger = folder;
+    cut_power_with(&mut shard, &ALL, &backup);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+
+    cut_power_with(&mut shard, &[D, E], &later);
+    let unsaid = SalvageChoices::default();
+    assert_eq!(shard.objections(unsaid, &ALL), [Objection::OlderDisksHaveMore(vec![D, E])]);
+    salvage(&mut shard, NO_REDO);
+    assert_eq!(shard.read(&ALL), value("old"));
+}
+
+/// So it is with a salvage by release 0.5.0, and with a folder whose manifest had no room for the record.
+#[test]
+fn a_salvage_with_no_record_gets_one_before_a_move_can_hide_what_it_lacked() {
+    let mut shard = Script::serving(5, 4);
+    cut_power_with(&mut shard, &[], &[]);
+    assert_eq!(shard.operate(Salvage, &ALL_BUT_E), Step::Done);
+    let ledgers = std::slice::from_mut(&mut shard.ledger);
+    Removals::default().add_to(Default::default(), ledgers);
+    let once_it_has_left = |shard: &Script| shard.ledger.lacked_disks(|it| it != E).len();
+    assert_eq!(once_it_has_left(&shard), 0);
+    assert_eq!(shard.operate(Stop, &ALL_BUT_E), Step::Done);
+    assert_eq!(once_it_has_left(&shard), 1);
+}
+
+#[test]
+fn a_redo_asks_for_a_disk_that_was_blank_unless_it_has_a_read_quorum_of_others() {
+    let mut shard = Script::serving(5, 4);
+    let right = shard.disks();
+    cut_power_with(&mut shard, &[C, D, E], &vec![EMPTY; 5]);
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    cut_power_with(&mut shard, &[C], &right);
+    let lacks = |shard: &Script| {
+        shard.objections(REDO, &ALL).into_iter().find_map(|it| match it {
+            Objection::RedoLacksDisks(_, nodes) => Some(nodes),
+            _ => None,
+        })
+    };
+    assert_eq!(lacks(&shard), Some(vec![D, E]));
+    shard.roll_back(&[D], &right);
+    assert_eq!(lacks(&shard), None);
 }
 
 #[test]

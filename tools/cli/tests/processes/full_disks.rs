@@ -87,7 +87,8 @@ fn a_salvage_keeps_a_value_that_only_a_full_disk_has() {
     cluster.restore(4, &Disk::Old(with_key)).unwrap();
     start_with_full_disk(&cluster, 4);
     assert_says(&fails(&cluster, "salvage --yes"), "use --redo");
-    succeeds(&cluster, "salvage --yes --redo");
+    assert_says(&fails(&cluster, "salvage --yes --redo"), "lacked the disk of nodes 0-3");
+    succeeds(&cluster, "salvage --yes --redo --despite-missing-disks");
     import_history(&cluster, 2);
     heals(&mut connect(&cluster, 0), "GET key", "value");
     heals(&mut connect(&cluster, 0), "GET {key}:other", "value");

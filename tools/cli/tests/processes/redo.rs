@@ -123,7 +123,7 @@ fn a_retired_nodes_folder_still_serves_a_redo() {
         assert_says(&fails(&cluster, "salvage --yes --redo"), "--disk FOLDER");
         let with =
             |node| format!("salvage --yes --redo --disk {}", cluster.node_dir(node).display());
-        assert_says(&fails(&cluster, &with(3)), "no salvage is known to have lacked");
+        assert_says(&fails(&cluster, &with(3)), "is from before a salvage");
         is_mended_by(&cluster, &with(4));
     }
 }

@@ -164,6 +164,9 @@ impl Attempts<'_> {
         ledgers.save(told)?;
         Histories::add(&args.dir, &disputes)?;
         history::begin(fleet, ledgers)?;
+        if args.no_redo {
+            redo::free_full_disks(fleet, ledgers, left);
+        }
         fleet.survey.retain_reports(|node, report| was_agreed_to(shown, node, report));
         let procedure = |shard| {
             choices

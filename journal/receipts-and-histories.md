@@ -74,6 +74,7 @@ The restore cannot refuse either. It sees silence at the backup's addresses and 
 
 **Rivals in reach of each other.** Neither manifest says which restore came last, and only clocks could. So any rule for the nodes treats both sides alike: both serve, or both stop. If both stop, one forgotten node halts the restored cluster, [as it did when we built that](dates-of-restores.md#waiting-for-the-operator-when-two-histories-meet).
 To stop only for a rival that serves would spare that case, and we did not build it. It shortens the wrong answers and does not end them, since the two sides need never meet. It would also let a host that has kept old copies halt the restored cluster whenever it likes.
+[A later trial](bug-lost-history-serves-beside-restore.md) built it, and it failed.
 
 **An old receipt.** In one run a machine stops the cluster, and later resumes it. In the other, a colleague has meanwhile resumed with `--accept-old-folder`, and the folder and every disk have been put back. The command reads the same receipt, folder and disks in both, and the first must need no flag.
 The colleague's flag is the step that nothing records here, which is why the guide has the receipt deleted then.

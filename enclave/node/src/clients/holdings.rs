@@ -14,6 +14,8 @@ use pawl_core::{Command, INTERVAL, Micros, Operation, ShardId};
 const WINDOW_PART: usize = 4;
 /// Pipelines are held back well before a lone shard's operations would be refused.
 const SPARE_PART: usize = 3;
+/// Larger operations leave half a pool more to these, so that a flood of hashes refuses no short value.
+const SMALL_BYTES: usize = 2 << 10;
 /// By which all workers together may pass their pools. It holds one command on the most keys and the largest hashes.
 const OVERDRAFT_BYTES: usize = 18 << 20;
 /// Its record, and one on the link to each other member. So the writes that are admitted seldom fill the links' pool.
@@ -94,7 +96,9 @@ impl Holdings {
     pub fn refuses(&self, shard: ShardId, holding: Holding, own_bytes: usize) -> bool {
         let pool = &self.pools[usize::from(holding.is_write)];
         let claimed = pool.bytes + pool.by_shard[usize::from(shard)];
+        let is_small = holding.bytes <= SMALL_BYTES;
         holding.bytes > 0
+            && !(is_small && claimed < self.pool_bytes + self.pool_bytes / 2)
             && claimed >= self.pool_bytes
             && (claimed >= self.pool_bytes + 2 * own_bytes
                 || self.overdrawn.1.load(Relaxed) >= OVERDRAFT_BYTES)
@@ -132,8 +136,9 @@ impl Holdings {
 mod tests {
     use super::*;
 
-    const READ: Holding = Holding { bytes: 10, is_write: false };
-    const WRITE: Holding = Holding { bytes: 10, is_write: true };
+    const BYTES: usize = 2 * SMALL_BYTES;
+    const READ: Holding = Holding { bytes: BYTES, is_write: false };
+    const WRITE: Holding = Holding { bytes: BYTES, is_write: true };
 
     /// Gives how many the shard took.
     fn fill(holdings: &mut Holdings, shard: ShardId, holding: Holding) -> usize {
@@ -146,29 +151,30 @@ mod tests {
 
     #[test]
     fn no_shard_takes_all_of_a_pool_and_no_write_takes_the_room_of_a_read() {
-        let holdings = &mut Holdings::new(2, 800, Arc::default());
+        let holdings = &mut Holdings::new(2, 80 * BYTES, Arc::default());
         let taken =
             [(0, WRITE), (1, WRITE), (0, READ)].map(|(shard, it)| fill(holdings, shard, it));
         assert_eq!(taken, [40, 20, 40]);
-        assert!(!holdings.refuses(0, READ, 10), "a command is taken whole");
+        assert!(!holdings.refuses(0, READ, BYTES), "a command is taken whole");
+        assert_eq!(fill(holdings, 0, Holding { bytes: SMALL_BYTES, ..WRITE }), 20);
     }
 
     #[test]
     fn the_workers_share_one_overdraft() {
         let overdrawn = Arc::default();
-        let [one, other] = &mut [(); 2].map(|()| Holdings::new(1, 10, Arc::clone(&overdrawn)));
-        let large = Holding { bytes: OVERDRAFT_BYTES + 10, ..READ };
+        let [one, other] = &mut [(); 2].map(|()| Holdings::new(1, BYTES, Arc::clone(&overdrawn)));
+        let large = Holding { bytes: OVERDRAFT_BYTES + BYTES, ..READ };
         one.on_begun(0, large);
         assert!(!other.refuses(0, READ, 0), "it has its own pool");
         other.on_begun(0, READ);
-        assert!(other.refuses(0, READ, 10));
+        assert!(other.refuses(0, READ, BYTES));
         one.on_ended(0, large, 0);
-        assert!(!other.refuses(0, READ, 10));
+        assert!(!other.refuses(0, READ, BYTES));
     }
 
     #[test]
     fn clients_wait_for_reads_to_end_but_not_for_those_that_are_stuck() {
-        let holdings = &mut Holdings::new(1, 80, Arc::default());
+        let holdings = &mut Holdings::new(1, 8 * BYTES, Arc::default());
         (0..2).for_each(|_| holdings.on_begun(0, READ));
         holdings.age(INTERVAL);
         assert!(!holdings.has_room());

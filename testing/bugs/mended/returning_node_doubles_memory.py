@@ -6,9 +6,9 @@ The data is under the quota at all times. In the control the same keys are overw
 from concurrent.futures import ThreadPoolExecutor
 
 from memoryrig import resident_mib, restart_with_quota
-from rig import CONTROL, main, say, until
+from rig import CONTROL, main, option, say, until
 
-SHARDS, KEYS, QUOTA_MIB = 8, 50_000, 224
+SHARDS, KEYS, QUOTA_MIB = option("shards", 8), 50_000, 224
 FLAGS = ["--max-memory", QUOTA_MIB]
 UP = [0, 1, 2, 3]
 

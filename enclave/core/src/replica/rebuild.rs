@@ -7,7 +7,7 @@ use super::logged::Logged;
 use super::range_set::RangeSet;
 use super::transfer::Target;
 use crate::table::Table;
-use crate::table::register::Summary;
+use crate::table::register::{Register, Summary};
 use crate::{
     Abandoned, Content, Entry, Epoch, HashRange, Key, Limits, Log, Parts, Prefixes, Record,
     Settings, ShardId, Tag, Usage,
@@ -382,6 +382,23 @@ impl Target for Rebuild {
             }
         }
         unconfirmed.remove(range);
+    }
+
+    /// The key counts as deleted at that horizon. If its cached value stayed until the end, a disk that had missed many
+    /// deletes would be a second copy of the shard.
+    fn on_absent(&mut self, key: &[u8], horizon: Tag, shard: ShardId, log: &dyn Log) {
+        let is_outdated =
+            |it: Register| it.newest_tag() < horizon && it.content() == Content::Value;
+        if self.may_defer
+            && self.cached.get(key).is_some_and(is_outdated)
+            && self.proven.get(key).is_none()
+        {
+            let tombstone = Record::tombstone(key, horizon);
+            if self.on_proven(&tombstone.parts(), None, shard, log) {
+                self.logged.append(Entry::Keep(tombstone.clone()), shard, log);
+            }
+            self.cached.insert(&tombstone, true);
+        }
     }
 
     fn take_horizon(&mut self, horizon: Tag, _: ShardId, _: &dyn Log) {

@@ -46,6 +46,9 @@ pub(super) trait Target {
 
     fn learn(&mut self, record: &Record, is_settled: bool, shard: ShardId, log: &dyn Log);
 
+    /// The peer lacks this key, and the compared table has no record of it below the peer's horizon.
+    fn on_absent(&mut self, _key: &[u8], _horizon: Tag, _: ShardId, _: &dyn Log) {}
+
     /// Whether a peer's horizon counts.
     fn believes_horizons(&self) -> bool {
         true
@@ -250,6 +253,8 @@ impl Transfer {
                         arrival.shard,
                         arrival.log,
                     );
+                } else {
+                    target.on_absent(key, horizon, arrival.shard, arrival.log);
                 }
             }
         }

@@ -92,3 +92,16 @@ fn the_next_attempt_says_how_often_the_last_one_began_again() {
         assert!(matches!(pull, pawl_core::Pull::Ranges(_, 1)), "{pull:?}");
     }
 }
+
+#[test]
+fn a_recovery_frees_the_values_that_its_witness_has_forgotten_before_it_concludes() {
+    let large = |key: u16| Record::new(&key.to_le_bytes(), tag(1), Some(&[0; 4000]));
+    let mut rig = Rig::recovering(ME, &Vec::from_iter((0..200).map(large)));
+    let mut peers = [1, 2].map(|it| (it, with_horizon(it, 2)));
+    rig.replica.set_early(true);
+    (0..50).for_each(|_| rig.exchange(&mut peers));
+    assert!(!rig.replica.is_serving() && rig.replica.memory_bytes() < 20_000);
+    rig.replica.set_early(false);
+    (0..50).for_each(|_| rig.exchange(&mut peers));
+    assert!(rig.replica.is_serving() && rig.report().usage.registers == 0);
+}

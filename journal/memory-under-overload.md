@@ -31,6 +31,14 @@ The first row is a release build, and the others are `dev` builds.
 | Only refuse when a pool is full | Under 4% of the commands were served. Holding pipelines to one command at a time served three times as many |
 | Throttle by resident size | Not built. It does not fall when the data is over the quota, so even deletes would stop |
 
+## What independent testing found in it
+
+| Find | Cause | Fix |
+|---|---|---|
+| Versioned writes of 4 KB took nodes to 182 MiB in containers of 128 | A promise keeps its record for two seconds or more | Promises count, with their keys, and hold new writes back. The peak was then 120 here and 132 in that testing |
+| [Deletes of 1,024 long keys](../testing/bugs/mended/long_keys_pass_the_container.py) took a node to 448 MiB in a container of 256 | An operation counted only its value | It also counts its key, and 1 or 2 KiB for its state. The peak was then 232. A command is taken or refused whole |
+| [Six clients with one large reply each](../testing/bugs/mended/few_large_replies_drop_clients.py) lost connections | We had divided the slow clients' budget among the workers | Each worker may again have 32 MiB, unless the others have left less |
+
 ## The cost
 
 - A read of a register no longer updates the node's count. It adds to its worker's counts, and loads one shared number. No benchmark was run for this change alone.
@@ -39,5 +47,7 @@ The first row is a release build, and the others are `dev` builds.
 - A full member may pass its quota by four margins, where it was one, but only for half-stored writes that its shard cannot finish without it.
 
 ## Still not counted
+
+The pools have floors, so a container of 128 MiB is too small for them all.
 
 Each connection holds its TLS state, up to 32 KB of input and up to 1,024 commands. With 600 connections to each node the peak was 357 MiB. Tens of thousands of deep pipelines need a lower quota.

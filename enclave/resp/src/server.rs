@@ -39,6 +39,9 @@ pub trait Server {
         false
     }
 
+    /// The next so many operations are one command's. If it refuses one for want of memory, it must refuse them all.
+    fn on_beginning(&mut self, _operations: usize) {}
+
     /// If not, a connection that has a command under way begins no other read, or no other write.
     fn has_memory_to_spare(&self, _for_a_write: bool) -> bool {
         true

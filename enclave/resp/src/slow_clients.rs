@@ -106,6 +106,10 @@ impl SlowClients {
         self.queue.iter().map(|&(_, slot)| slot)
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+
     pub fn deadline(&self) -> Option<Micros> {
         self.queue.first().map(|(since, _)| since + PATIENCE)
     }

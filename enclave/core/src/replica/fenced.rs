@@ -35,6 +35,7 @@ pub(super) struct Fenced {
     /// Its gathering erases some keys.
     pub is_erasing: bool,
     is_salvage: bool,
+    trusts_its_disk: bool,
     /// How many [outcomes](Base::outcomes) its gathering ends with.
     outcomes: u64,
     stage: Stage,
@@ -94,6 +95,7 @@ impl Fenced {
             any_will_do: false,
             is_erasing: false,
             is_salvage: false,
+            trusts_its_disk: false,
             outcomes: 0,
             stage: Stage::Idle,
             former_digests: Vec::new(),
@@ -124,6 +126,11 @@ impl Fenced {
             Stage::Gathering { sources, .. } => sources.is_empty(),
             Stage::Idle | Stage::Resolving(_) | Stage::Flushing | Stage::Gathered => false,
         }
+    }
+
+    /// Whether it gathers with no trust in its own disk, which it holds as well until it has concluded.
+    pub fn is_replacing_its_disk(&self) -> bool {
+        matches!(self.stage, Stage::Gathering { .. }) && !self.trusts_its_disk
     }
 
     pub fn is_forgotten(&self, now: Micros) -> bool {
@@ -223,7 +230,8 @@ impl Fenced {
         if !is_current(&me.node) {
             self.rebuild.doubt_horizon();
         }
-        if is_source && is_current(&me.node) {
+        self.trusts_its_disk = is_source && is_current(&me.node);
+        if self.trusts_its_disk {
             self.rebuild.trust_cache();
         }
         // From here it may lose what it remembered, or mix it with what a salvage finds on disks.

@@ -602,9 +602,13 @@ impl Replica {
         if let State::Serving(it) = &self.state { it.promises.memory_bytes() } else { 0 }
     }
 
-    /// Whether it recovers, and will free what its peers no longer have if it is left to go on.
+    /// Whether it recovers or gathers, and will free what its peers no longer have if it is left to go on.
     pub fn can_recover(&self) -> bool {
-        matches!(&self.state, State::Recovering(it) if it.is_under_way())
+        match &self.state {
+            State::Recovering(it) => it.is_under_way(),
+            State::Fenced(it) => it.is_replacing_its_disk(),
+            State::Loading(_) | State::Serving(_) => false,
+        }
     }
 
     /// Records that have stayed unsettled since the last call, for a coordinator to finish.

@@ -46,8 +46,8 @@ pub(super) struct Promises {
     /// Those that have not been used since `aged_at`.
     older: Entries,
     aged_at: Micros,
-    /// Of the entries' records.
-    accepted_bytes: usize,
+    /// Of the entries' keys and records.
+    heap_bytes: usize,
 }
 
 /// In the order in which they came, so that a new one is written next to the last, where the cache is warm.
@@ -225,13 +225,13 @@ impl Promises {
         let sent = entry.note(proposal, parent);
         sent.is_accepted |= is_high_enough;
         let is_accepted = sent.is_accepted;
-        self.accepted_bytes = self.accepted_bytes - sizes[0] + sizes[1];
+        self.heap_bytes = self.heap_bytes - sizes[0] + sizes[1];
         is_accepted
     }
 
     pub fn memory_bytes(&self) -> u64 {
         let entries = self.recent.len() + self.older.len();
-        (entries * size_of::<((Key, u64), Entry)>() + self.accepted_bytes) as u64
+        (entries * size_of::<((Key, u64), Entry)>() + self.heap_bytes) as u64
     }
 
     /// A notary must be told too, since a move may copy a read quorum of those alone.
@@ -262,11 +262,11 @@ impl Promises {
 
     fn forget_older(&mut self) {
         let mut forgotten = std::mem::take(&mut self.older);
-        for ((_, version), entry) in forgotten.drain(..) {
+        for ((key, version), entry) in forgotten.drain(..) {
             self.minimums[usize::from(version > 0)] = self.minimum(version).max(entry.promised);
             self.reservations -= entry.reserved.len();
             self.reserved = entry.reserved.into_iter().fold(self.reserved, Proposal::max);
-            self.accepted_bytes -= entry.accepted.as_ref().map_or(0, Record::size_bytes);
+            self.heap_bytes -= key.len() + entry.accepted.as_ref().map_or(0, Record::size_bytes);
             let above = entry.accepted.map_or(0, |record| record.tag().counter + 1);
             self.forgotten = self.forgotten.max(above);
         }
@@ -309,7 +309,9 @@ impl Promises {
         };
         let entry = self.recent.entry((Key::new(key), version));
         entry.or_insert_with_key(|name| {
-            self.older.swap_remove(name).map_or_else(new, Entry::renewed)
+            let older = self.older.swap_remove(name);
+            self.heap_bytes += if older.is_none() { key.len() } else { 0 };
+            older.map_or_else(new, Entry::renewed)
         })
     }
 }

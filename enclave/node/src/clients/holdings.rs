@@ -3,7 +3,7 @@
 //! Reads and writes each have a pool. As one fills, pipelines go one command at a time, and while the reads that have
 //! just begun take much of theirs, clients wait in their sockets. Operations that do not end, such as those of a shard
 //! that is down, must not keep other clients waiting. So a shard may hold as much of a pool as is left free, and its
-//! further operations are refused.
+//! further commands are refused.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -14,12 +14,17 @@ use pawl_core::{Command, INTERVAL, Micros, Operation, ShardId};
 const WINDOW_PART: usize = 4;
 /// Pipelines are held back well before a lone shard's operations would be refused.
 const SPARE_PART: usize = 3;
-/// Larger operations leave half a pool more to these, so that a flood of hashes refuses no short value.
-const SMALL_BYTES: usize = 2 << 10;
+/// Larger commands leave half a pool more to these, so that a flood of hashes refuses no short value.
+const SMALL_BYTES: usize = 4 << 10;
 /// By which all workers together may pass their pools. It holds one command on the most keys and the largest hashes.
-const OVERDRAFT_BYTES: usize = 18 << 20;
+const OVERDRAFT_BYTES: usize = 20 << 20;
 /// Its record, and one on the link to each other member. So the writes that are admitted seldom fill the links' pool.
 const COPIES_OF_A_WRITE: usize = 6;
+/// A read's is in its pipeline, its task and a request.
+const COPIES_OF_A_KEY: usize = 3;
+/// About what an operation's own state takes, in its pipeline and its coordinator.
+const READ_BYTES: usize = 1 << 10;
+const WRITE_BYTES: usize = 2 << 10;
 
 pub(super) struct Holdings {
     pub pool_bytes: usize,
@@ -48,13 +53,16 @@ pub(super) struct Holding {
 impl Holding {
     /// Nobody knows yet what it will find, so that counts as `record_bytes`.
     pub fn of(operation: &Operation, record_bytes: usize) -> Holding {
+        let key_bytes = operation.key().map_or(0, |it| it.len());
         let bytes = match operation {
             Operation::Write(write) => {
                 let is_blind = matches!(write.command, Command::Put(_));
                 let found = if is_blind { 0 } else { record_bytes };
-                COPIES_OF_A_WRITE * (write.command.size_bytes() + found)
+                WRITE_BYTES + COPIES_OF_A_WRITE * (key_bytes + write.command.size_bytes() + found)
             }
-            Operation::Read { .. } | Operation::Inspect { .. } => record_bytes,
+            Operation::Read { .. } | Operation::Inspect { .. } => {
+                READ_BYTES + COPIES_OF_A_KEY * key_bytes + record_bytes
+            }
             // These have limits of their own.
             Operation::List { .. } | Operation::Follow(_) => 0,
         };
@@ -92,16 +100,15 @@ impl Holdings {
         self.pools[usize::from(for_a_write)].bytes < self.pool_bytes / SPARE_PART
     }
 
-    /// While the overdraft lasts, what this client has just begun does not count. Its largest commands might never fit.
-    pub fn refuses(&self, shard: ShardId, holding: Holding, own_bytes: usize) -> bool {
-        let pool = &self.pools[usize::from(holding.is_write)];
+    /// For the first of a command's operations. One that begins within the pool may end beyond it while the overdraft
+    /// lasts, or the largest might never fit.
+    pub fn refuses(&self, shard: ShardId, holding: Holding, operations: usize) -> bool {
+        let (pool, bytes) =
+            (&self.pools[usize::from(holding.is_write)], holding.bytes * operations);
         let claimed = pool.bytes + pool.by_shard[usize::from(shard)];
-        let is_small = holding.bytes <= SMALL_BYTES;
-        holding.bytes > 0
-            && !(is_small && claimed < self.pool_bytes + self.pool_bytes / 2)
-            && claimed >= self.pool_bytes
-            && (claimed >= self.pool_bytes + 2 * own_bytes
-                || self.overdrawn.1.load(Relaxed) >= OVERDRAFT_BYTES)
+        let limit = self.pool_bytes + if bytes <= SMALL_BYTES { self.pool_bytes / 2 } else { 0 };
+        let is_overdraft_spent = || self.overdrawn.1.load(Relaxed) >= OVERDRAFT_BYTES;
+        bytes > 0 && (claimed >= limit || (claimed + bytes > limit && is_overdraft_spent()))
     }
 
     pub fn on_begun(&mut self, shard: ShardId, holding: Holding) {
@@ -143,7 +150,7 @@ mod tests {
     /// Gives how many the shard took.
     fn fill(holdings: &mut Holdings, shard: ShardId, holding: Holding) -> usize {
         let begin = |_: &usize| {
-            let has_room = !holdings.refuses(shard, holding, 0);
+            let has_room = !holdings.refuses(shard, holding, 1);
             has_room.then(|| holdings.on_begun(shard, holding)).is_some()
         };
         (0..1_000).take_while(begin).count()
@@ -155,7 +162,6 @@ mod tests {
         let taken =
             [(0, WRITE), (1, WRITE), (0, READ)].map(|(shard, it)| fill(holdings, shard, it));
         assert_eq!(taken, [40, 20, 40]);
-        assert!(!holdings.refuses(0, READ, BYTES), "a command is taken whole");
         assert_eq!(fill(holdings, 0, Holding { bytes: SMALL_BYTES, ..WRITE }), 20);
     }
 
@@ -165,11 +171,10 @@ mod tests {
         let [one, other] = &mut [(); 2].map(|()| Holdings::new(1, BYTES, Arc::clone(&overdrawn)));
         let large = Holding { bytes: OVERDRAFT_BYTES + BYTES, ..READ };
         one.on_begun(0, large);
-        assert!(!other.refuses(0, READ, 0), "it has its own pool");
-        other.on_begun(0, READ);
-        assert!(other.refuses(0, READ, BYTES));
+        assert!(!other.refuses(0, READ, 1), "it has its own pool");
+        assert!(other.refuses(0, READ, 2));
         one.on_ended(0, large, 0);
-        assert!(!other.refuses(0, READ, BYTES));
+        assert!(!other.refuses(0, READ, 2));
     }
 
     #[test]

@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::mem::replace;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use mio::Registry;
 use mio::event::Event;
@@ -40,7 +40,7 @@ const READ_BYTES: usize = 16 << 10;
 /// it.
 const CLIENTS_PER_TURN: usize = 256;
 const OPERATIONS_PER_TURN: u64 = 256;
-/// For one worker's slow clients together, unless its pools are smaller.
+/// For one worker's slow clients together, unless the other workers' have left less.
 const BUDGET_BYTES: usize = 32 << 20;
 /// A short request can have a long reply, so a turn that has built this much sends it, and applies
 /// the budget, before it builds more.
@@ -51,6 +51,8 @@ pub(crate) struct Clients {
     requests: Requests,
     all: Slab<Client>,
     slow_clients: SlowClients,
+    /// Their part in the node's count.
+    slow_bytes: AtomicU64,
     stalls: Stalls,
     reply_wait: ReplyWait,
     worker: usize,
@@ -82,6 +84,7 @@ impl Clients {
             requests: Requests::new(node, worker),
             all: Slab::new(),
             slow_clients: SlowClients::new(BUDGET_BYTES),
+            slow_bytes: 0.into(),
             stalls: Stalls::default(),
             reply_wait: ReplyWait::default(),
             worker: worker.into(),
@@ -117,8 +120,12 @@ impl Clients {
         if !(holdings.has_some_to_spare(false) && holdings.has_some_to_spare(true)) {
             self.node.shards.memory.was_short.store(true, Relaxed);
         }
-        self.slow_clients.budget_bytes =
-            holdings.pool_bytes.clamp(2 * UNFLUSHED_BYTES, BUDGET_BYTES);
+        let left = self
+            .node
+            .shards
+            .memory
+            .room_for_slow_clients(&self.slow_bytes, self.slow_clients.held_bytes());
+        self.slow_clients.budget_bytes = left.clamp(2 * UNFLUSHED_BYTES, BUDGET_BYTES);
         if self.stalls.on_turn(now) {
             for slot in Vec::from_iter(self.all.iter().map(|(slot, _)| slot)) {
                 self.all[slot].session.on_held_up();

@@ -50,8 +50,8 @@ pub(super) struct Serving<'a> {
     backlog: &'a mut Backlog,
     exchange: &'a mut Exchange,
     last_shard: Option<ShardId>,
-    /// What the operations hold that it has begun.
-    begun_bytes: usize,
+    /// How many operations are still to come of the command that is beginning, and whether that is refused.
+    command: (usize, Option<bool>),
 }
 
 /// A client's slot, and its session's ticket.
@@ -181,7 +181,7 @@ impl Requests {
         backlog: &'a mut Backlog,
         exchange: &'a mut Exchange,
     ) -> Serving<'a> {
-        Serving { requests: self, slot, backlog, exchange, last_shard: None, begun_bytes: 0 }
+        Serving { requests: self, slot, backlog, exchange, last_shard: None, command: (0, None) }
     }
 }
 
@@ -221,12 +221,15 @@ impl Serving<'_> {
         let Requests { holdings, pending, refused, access, .. } = &mut *self.requests;
         // To refuse an acceptance would free nothing, and to refuse an inquiry would leave a write in doubt.
         let is_under_way = matches!(&operation, Operation::Write(it) if it.accepts().is_some() || !it.attempts().is_empty());
-        if !is_under_way && holdings.refuses(shard, holding, self.begun_bytes) {
+        let (left, verdict) = self.command;
+        let is_refused = verdict
+            .unwrap_or_else(|| !is_under_way && holdings.refuses(shard, holding, left.max(1)));
+        self.command = (left.saturating_sub(1), (left > 1).then_some(is_refused));
+        if is_refused {
             return refused.push((ticket.into(), Outcome::Failed(Failure::Overloaded)));
         }
         holdings.on_begun(shard, holding);
         pending[ticket as usize].holding = holding;
-        self.begun_bytes += holding.bytes;
         self.exchange.step().submit(ticket.into(), shard, operation, access.version);
     }
 }
@@ -318,6 +321,10 @@ impl pawl_resp::Server for Serving<'_> {
             self.requests.meter().count_outcome(&Outcome::Failed(Failure::Overloaded), 0);
         }
         is_shed
+    }
+
+    fn on_beginning(&mut self, operations: usize) {
+        self.command = (operations, None);
     }
 
     fn has_memory_to_spare(&self, for_a_write: bool) -> bool {

@@ -67,8 +67,10 @@ struct CountingOutbox<'a> {
     shard: ShardId,
     /// Of a page of that shard's records.
     weight: f32,
-    /// At the quota. One that is fenced or new to a move goes at the operator's pace, and might never pass a turn on.
+    /// At the quota. One that is new to a move, or fenced and not gathering, goes at the operator's pace, and might never pass a turn on.
     takes_turns: bool,
+    /// It recovers, and holds more than any peer does.
+    shrinks: bool,
 }
 
 impl Pacer {
@@ -167,11 +169,20 @@ impl Pacer {
             serving_peers(&peers).1.into_iter().for_each(|peer| links.dial(peer));
         }
         let most_bytes = peers.iter().map(|it| it.1.usage.bytes).max().unwrap_or(u64::MAX);
+        let most_held = peers.iter().map(|it| it.1.usage.memory_bytes()).max().unwrap_or(u64::MAX);
         let weight =
             (most_bytes as f32 / layout.settings.page_bytes as f32).clamp(LEAST_WEIGHT, 1.0);
         let (must_wait, out) = (
             is_held || is_full || is_disk_behind || node.process.is_shut_out(),
-            &mut CountingOutbox { node, links, pacer: self, shard, weight, takes_turns: false },
+            &mut CountingOutbox {
+                node,
+                links,
+                pacer: self,
+                shard,
+                weight,
+                takes_turns: false,
+                shrinks: false,
+            },
         );
         let can_flush =
             !(shards.is_on_disk(shard) && shards.log.0.get().is_some_and(|it| it.is_failing()));
@@ -179,6 +190,7 @@ impl Pacer {
             |it: &Replica| it.can_recover() && can_flush && !is_newcomer(it.membership(), node.id);
         let polled = shards.with(shard, |replica| {
             out.takes_turns = replica.is_serving() || is_recovering(replica);
+            out.shrinks = is_recovering(replica) && replica.memory_bytes() > most_held;
             // Under the lock, so that no other loop's older look can come after this one.
             replica.set_early(!node.process.is_admitted());
             replica.set_generation(node.process.generation());
@@ -261,7 +273,7 @@ impl CountingOutbox<'_> {
         let pages: f32 = page_windows.lock().values().map(PageWindow::pages_awaited).sum();
         let coming_bytes = pages * self.node.layout().settings.page_bytes as f32;
         shards.memory.quota_after(coming_bytes as u64) != Quota::Spent
-            || copy_turns.lock().take(self.shard)
+            || copy_turns.lock().take(self.shard, self.shrinks)
     }
 }
 

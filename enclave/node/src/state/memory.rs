@@ -15,6 +15,8 @@ const POOL_BYTES: (u64, u64) = (16 << 20, 64 << 20);
 /// The workers share an eighth of the quota within these limits, which a container's reserve has room for, and a thirty-second more.
 const OPERATIONS_BYTES: (u64, u64) = (8 << 20, 32 << 20);
 const WORKER_POOL_BYTES: (u64, u64) = (1 << 20, 256 << 20);
+/// For all the workers' slow clients, with a thirty-second of the quota. A client is dropped past it, so it is ample.
+const SLOW_BYTES: u64 = 64 << 20;
 /// For promises, with an eighth of the quota. They last about two seconds, so this limits the rate of writes.
 const PROMISED_BYTES: u64 = 32 << 20;
 /// Promises and unsettled records count in these steps, so that most small writes leave the workers' shared total alone.
@@ -24,6 +26,7 @@ pub(crate) struct Memory {
     used_bytes: AtomicU64,
     unsettled_bytes: AtomicU64,
     promised_bytes: AtomicU64,
+    slow_bytes: AtomicU64,
     quota_bytes: AtomicU64,
     /// By how much the workers' operations have passed their pools.
     pub overdrawn_bytes: Arc<AtomicUsize>,
@@ -47,6 +50,7 @@ impl Memory {
             used_bytes: 0.into(),
             unsettled_bytes: 0.into(),
             promised_bytes: 0.into(),
+            slow_bytes: 0.into(),
             quota_bytes: u64::MAX.into(),
             overdrawn_bytes: Arc::default(),
             was_short: false.into(),
@@ -67,6 +71,14 @@ impl Memory {
         let quota = self.quota_bytes.load(Relaxed);
         let shared = (quota / 8).clamp(OPERATIONS_BYTES.0, OPERATIONS_BYTES.1) + quota / 32;
         (shared / workers as u64).clamp(WORKER_POOL_BYTES.0, WORKER_POOL_BYTES.1) as usize
+    }
+
+    /// Counts what one worker's slow clients hold, and gives what the other workers' leave for them.
+    pub fn room_for_slow_clients(&self, part: &AtomicU64, held_bytes: usize) -> usize {
+        let own = in_steps(held_bytes as u64);
+        recount(&self.slow_bytes, part, own);
+        let shared = SLOW_BYTES + self.quota_bytes.load(Relaxed) / 32;
+        shared.saturating_sub(self.slow_bytes.load(Relaxed) - own) as usize
     }
 
     pub fn unsettled_bytes(&self) -> u64 {
@@ -196,6 +208,14 @@ mod tests {
             memory.quotas_of(&other).unsettled
         });
         assert_eq!(quotas, [Quota::Free, Quota::Reached, Quota::Reached, Quota::Free]);
+    }
+
+    #[test]
+    fn one_workers_slow_clients_may_have_what_the_others_leave() {
+        let (memory, [one, other]) = (Memory::new(), <[AtomicU64; 2]>::default());
+        memory.set_quota(32 << 20);
+        assert_eq!(memory.room_for_slow_clients(&one, 30 << 20), 65 << 20);
+        assert_eq!(memory.room_for_slow_clients(&other, 1 << 20), 35 << 20);
     }
 
     #[test]

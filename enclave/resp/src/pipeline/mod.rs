@@ -224,6 +224,7 @@ impl<T: From<Refusal>> Pipeline<T> {
     ) {
         let (count, inputs) = (operations.len() as u32, self.turns.inputs());
         self.under_way += count;
+        server.on_beginning(operations.len());
         for (ticket, (shard, operation)) in tickets(first, count).zip(operations) {
             let step = self.step(ticket);
             match (&operation, step.halt_check) {

@@ -6,10 +6,16 @@
 
 **The cause.** The refusal of `MULTI` left before the rest of the transaction had come. Redis all but never refuses `MULTI`, so go-redis stops reading at that error, and pools the connection if no more has arrived.
 
-**The fix.** A `MULTI` that does not come alone gets `OK`. Its commands are refused, and `EXEC` gets `EXECABORT`, as for a transaction that Redis cannot run. One that comes alone is still refused, since its sender waits for that reply.
+**The fix.** If part of another command has come behind `MULTI`, the refusal waits for the rest of that command, and both errors leave in one write. go-redis then finds unread bytes, and drops the connection. A `MULTI` that comes alone is refused at once, since its sender waits for that reply.
 
-To close the connection would also mend it, but libraries then send commands again. To hold the refusal until `EXEC` would hang a client that waits.
+| Option | Verdict |
+|---|---|
+| Answer `OK`, and refuse the commands and `EXEC`, as Redis would | Built first, and it mended go-redis whatever the network does. But Pawl's interface says that `MULTI` gets an error |
+| Close the connection | Libraries then send commands again |
+| Hold the refusal until `EXEC` | Hangs a client that waits |
 
-**The cost.** A pipeline's first error now comes one reply later.
+**The cost.** go-redis makes a new connection after each transaction.
 
-**The tests.** [`refused_multi_shifts_go_replies`](../testing/bugs/mended/refused_multi_shifts_go_replies.py), which uses go-redis if it is given one, and `a_transaction_whose_rest_is_on_its_way_is_not_refused_at_its_multi` in [commands.rs](../enclave/resp/tests/session/commands.rs).
+**What is left.** The fix needs the first two replies to reach the client together, and `MULTI` to reach the server with at least a byte of the next command. TCP and TLS split no write so early, but a relay could.
+
+**The tests.** [`refused_multi_shifts_go_replies`](../testing/bugs/mended/refused_multi_shifts_go_replies.py), which uses go-redis if it is given one, and `the_refusal_of_multi_waits_for_a_command_that_is_on_its_way` in [commands.rs](../enclave/resp/tests/session/commands.rs).

@@ -17,7 +17,7 @@ pub struct Connection {
     pub labels: Box<Labels>,
     protocol: Protocol,
     pub login: Login,
-    /// From a `MULTI` to its `EXEC` or `DISCARD`.
+    /// From a refused `MULTI` to its `EXEC` or `DISCARD`.
     pub inside_multi: bool,
     pub library: Library,
     /// More than one command has begun to arrive since the connection was last idle, with nothing unread.

@@ -594,7 +594,9 @@ impl Session {
             Ok(()) => MAX_REQUEST_BYTES,
             Err(_) => MAX_ANONYMOUS_REQUEST_BYTES,
         };
-        let Some((request, length)) = request::parse(input, limit)? else {
+        let parsed = request::parse(input, limit)?
+            .filter(|(request, length)| !awaits_next_request(request, &input[*length..], limit));
+        let Some((request, length)) = parsed else {
             self.connection.is_in_a_pipeline |= !is_first;
             let must_wait = input.len() > LONG_BYTES && !self.pipeline.is_empty();
             return Ok(Err(if must_wait { Awaiting::Pipeline } else { Awaiting::Input }));
@@ -651,7 +653,7 @@ impl Session {
         let is_password_checked = self.is_password_checked.take();
         let Some(command) = Command::named(name) else {
             self.await_empty_pipeline()?;
-            return Ok(self.answer_unknown(name, is_alone, out)?);
+            return Err(self.refuse_unknown(name).into());
         };
         self.connection.library.on_command(name, command.verb);
         if server.isolation() == Isolation::Total || self.turned_away.is_some() {
@@ -865,31 +867,20 @@ impl Session {
         if self.pipeline.is_empty() { Ok(()) } else { Err(NotRun::Yet) }
     }
 
-    /// A client that sends `MULTI` alone reads the reply before it goes on. Any other is answered as Redis answers a
-    /// transaction that it cannot run, since go-redis would leave the other replies for its next commands to read.
-    fn answer_unknown(
-        &mut self,
-        name: &[u8],
-        is_alone: bool,
-        out: &mut Vec<u8>,
-    ) -> Result<(), Refusal> {
+    fn refuse_unknown(&mut self, name: &[u8]) -> Refusal {
         if is(name, "MULTI") {
             self.connection.inside_multi = true;
-            if is_alone {
-                return Err(Refusal::Multi);
-            }
-            self.connection.replies(out).ok();
-            return Ok(());
+            return Refusal::Multi;
         }
         let ends_multi = is(name, "EXEC") || is(name, "DISCARD");
         if ends_multi && mem::take(&mut self.connection.inside_multi) {
-            return Err(Refusal::AfterMulti);
+            return Refusal::AfterMulti;
         }
-        Err(Refusal::unknown(name))
+        Refusal::unknown(name)
     }
 
-    /// Libraries send a whole transaction before they read any reply, and others go on
-    /// although `MULTI` was refused. So nothing is written until it ends. A client that will never send
+    /// Libraries send a whole transaction before they read that `MULTI` was refused, and others go on
+    /// although they have read it. So nothing is written until it ends. A client that will never send
     /// `EXEC` may still read, one command at a time.
     fn check_multi(&self, command: &Command, is_alone: bool) -> Result<(), Refusal> {
         let leaves = matches!(command.verb, Verb::Local(Local::Quit | Local::Reset));
@@ -898,6 +889,14 @@ impl Session {
         }
         Ok(())
     }
+}
+
+/// The refusal of `MULTI` must not leave by itself if more of the transaction is on its way. go-redis reads no further, and
+/// unless it finds more in its buffer, it leaves the other replies for its next commands to read.
+fn awaits_next_request(request: &Request, rest: &[u8], limit: usize) -> bool {
+    matches!(request, Request::Array(words) if matches!(words[..], [name] if is(name, "MULTI")))
+        && !rest.is_empty()
+        && matches!(request::parse(rest, limit), Ok(None))
 }
 
 /// For a command that has not begun.

@@ -1,8 +1,8 @@
 """After a transaction has been refused, the next commands of a go-redis client must get their own replies.
 
 go-redis's plain client reads no further once MULTI is refused, and keeps the connection if nothing more has come yet.
-Pawl refuses MULTI at once, so with a long first command that refusal travels alone. The other refusals are then taken
-for the replies of later commands, and a GET is given the value of another key.
+If that refusal travelled alone, ahead of a long first command's, the other refusals would be taken
+for the replies of later commands, and a GET would be given the value of another key.
 
 With $GO_REDIS, a GOPATH that has go-redis 9, this builds a program with $GO and runs it. Without, a few lines here
 read replies by the same rules. `--node` goes straight to a node. The control sends a plain pipeline, with no MULTI.

@@ -117,22 +117,22 @@ fn what_a_register_cannot_do_is_refused() {
 fn nothing_in_a_transaction_is_written() {
     let mut client = Client::new();
     let replies = client.ask("MULTI;GET a;SET a 1;EXEC");
-    let words = Vec::from_iter(replies.lines().filter_map(|line| line.split(' ').next()));
-    assert_eq!(words, ["+OK", "-ERR", "-ERR", "-EXECABORT"]);
+    assert!(replies.lines().all(|line| line.starts_with('-')), "{replies}");
     client.expect(&[("MULTI", "-ERR"), ("SET a 1", "-ERR not run"), ("EXEC", "-EXECABORT")]);
     assert!(client.node.registers.is_empty());
     client.expect(&[("SET a 1", "+OK")]);
 }
 
-/// go-redis reads no further once `MULTI` is refused, and uses the connection again.
+/// go-redis reads no further once `MULTI` is refused, and uses the connection again unless more has come.
 #[test]
-fn a_transaction_whose_rest_is_on_its_way_is_not_refused_at_its_multi() {
+fn the_refusal_of_multi_waits_for_a_command_that_is_on_its_way() {
     let (mut client, sent) = (Client::new(), encode("MULTI;SET a 1;EXEC"));
     let (start, rest) = sent.split_at(encode("MULTI").len() + 1);
     client.send(start);
-    assert_eq!(client.settle(), "+OK\r\n");
+    assert_eq!(client.settle(), "");
     client.send(rest);
-    assert!(client.settle().contains("-EXECABORT") && client.node.registers.is_empty());
+    assert_eq!(client.settle().lines().filter(|line| line.starts_with('-')).count(), 3);
+    assert!(client.node.registers.is_empty());
 }
 
 #[test]

@@ -330,13 +330,14 @@ impl Coordinator {
             _ => {}
         }
         let (shard, deadline) = (task.shard, self.settings.deadline);
+        let last_start = || self.admission.last_start(&self.shared.store_times, now);
         let is_recovering = matches!(reply, Err(Refusal::Recovering));
         let is_halted =
             matches!(reply, Err(Refusal::Stranded)) && task.is_halted_without(from, membership);
         let outcome = if is_halted {
             Some(task.work.failure(Failure::Halted))
         } else if task.work.is_querying()
-            && (task.is_called_off || task.is_too_late(&self.shared.store_times, deadline, now))
+            && (task.is_called_off || task.is_too_late(last_start(), deadline, now))
         {
             // After a pause, replies come ahead of the tick. They may show writes that were made
             // since this one's client gave up, and it must not be ranked above those.
@@ -727,9 +728,9 @@ fn is_awaited(tasks: &Slab<Task>, unique: &Unique, round: RoundId) -> bool {
 
 impl Task {
     /// To be given a tag. A write that is in doubt already loses nothing by going on until its deadline.
-    fn is_too_late(&self, store_times: &StoreTimes, deadline: Micros, now: Micros) -> bool {
+    fn is_too_late(&self, last_start: Micros, deadline: Micros, now: Micros) -> bool {
         let is_in_doubt = self.work.may_take_effect() || self.work.is_an_inquiry();
-        let limit = if is_in_doubt { deadline } else { store_times.last_start(now) };
+        let limit = if is_in_doubt { deadline } else { last_start };
         now.abs_diff(self.started) >= limit
     }
 

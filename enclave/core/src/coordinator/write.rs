@@ -300,7 +300,9 @@ impl Writing {
             (Finished::Outbid, _) => self.pause(context),
             (Finished::Complete(record), Stage::Finishing(_, outcomes)) => {
                 let outcomes = std::mem::take(outcomes);
-                self.time_store(context);
+                if let Some(age) = self.age_of_store(context.now) {
+                    context.shared.store_times.on_ended(age, context.now);
+                }
                 self.unused.retain(|it| it.tag(record.tag().epoch, 0) > record.tag());
                 return Some(self.end(outcomes, Some(record)));
             }
@@ -320,7 +322,9 @@ impl Writing {
     }
 
     pub fn retry(&mut self, context: &mut Context) {
-        self.time_store(context);
+        if let Some(age) = self.age_of_store(context.now) {
+            context.shared.store_times.on_waiting(age, context.now);
+        }
         match &mut self.stage {
             Stage::Querying(query) => query.retry(context),
             Stage::Finishing(finish, _) if finish.needs_an_outbidder(context) => {
@@ -347,12 +351,10 @@ impl Writing {
         }
     }
 
-    fn time_store(&self, context: &mut Context) {
-        if let Stage::Finishing(finish, _) = &self.stage
-            && self.may_take_effect()
-        {
-            context.shared.store_times.record(finish.age(context.now), context.now);
-        }
+    /// Of the record that shows its writes, if it is finishing that.
+    fn age_of_store(&self, now: Micros) -> Option<Micros> {
+        let Stage::Finishing(finish, _) = &self.stage else { return None };
+        self.may_take_effect().then(|| finish.age(now))
     }
 
     fn querying(&self) -> Option<&Query> {

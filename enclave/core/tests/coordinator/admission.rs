@@ -146,11 +146,27 @@ impl Rig {
 fn no_store_begins_that_has_too_little_time_left() {
     let (mut rig, written) =
         (Rig::new(OUTSIDER), (Some(Outcome::Written { existed: false }), true));
+    let refused = (Some(Outcome::Failed(Failure::NoQuorum)), false);
     assert_eq!(rig.write_slowly(1_500, 700), written);
-    assert_eq!(rig.write_slowly(600, 0), (Some(Outcome::Failed(Failure::NoQuorum)), false));
+    assert_eq!(rig.write_slowly(1_400, 0), refused);
+    assert_eq!(rig.write_slowly(1_000, 700), written);
+
+    // Behind a backlog it leaves more to spare, but a prompt write always goes on.
+    rig.flood(2, 0..3 * HELD_FROM);
+    rig.coordinator.withdraw_writes();
+    assert_eq!(rig.write_slowly(600, 0), refused);
     assert_eq!(rig.write_slowly(400, 0), written);
     rig.now += 5_000 * MILLISECOND;
     assert_eq!(rig.write_slowly(1_500, 0), written);
+}
+
+#[test]
+fn writes_that_come_a_few_at_a_time_are_not_held_back() {
+    let mut rig = Rig::new(OUTSIDER);
+    for first in (0..300).step_by(30) {
+        assert_eq!(rig.flood(1, first..first + 30), 30);
+        rig.now += 100 * MILLISECOND;
+    }
 }
 
 /// Each replica carries 300 writes a second, and 3,000 come.

@@ -9,14 +9,14 @@ use std::collections::VecDeque;
 
 use hashbrown::HashMap;
 
-use super::{BRIEF_WAIT, DEADLINE, GRANULE, Micros, StoreTimes};
+use super::{BRIEF_WAIT, DEADLINE, GRANULE, INTERVAL, Micros, StoreTimes};
 use crate::ShardId;
 
 /// With fewer under way in all shards, nothing is held back. So few are not the cause of an overload,
 /// and may be slow only because a disk is, or because a notary is far away.
 const FEW: usize = 512;
-/// The same for a coordinator's writes, each of which goes to every member. A narrow link must carry these in time,
-/// before any has shown how slow it is.
+/// So many of a coordinator's writes in one interval are a burst, and so many that wait are a backlog. Each goes to
+/// every member, and a narrow link must carry them in time before any has shown how slow it is.
 pub const FEW_WRITES: usize = 32;
 /// On top of the recent count, so that a quiet shard can begin, and then double its pace each round.
 const SPARE: usize = 4;
@@ -25,12 +25,17 @@ const LONGEST_QUEUE: Micros = DEADLINE - BRIEF_WAIT;
 #[derive(Clone)]
 pub struct Admission<T> {
     period: Micros,
-    few: usize,
+    /// In a burst or a backlog, this takes the place of [`FEW`].
+    burst: usize,
     spare: usize,
     longest_queue: Micros,
     /// Requests are running out of time, so half as many may be under way.
     is_slow: bool,
     under_way: usize,
+    waiting: usize,
+    backlog_at: Option<Micros>,
+    /// When the interval began, and how many have been admitted in it.
+    admitted: (Micros, usize),
     /// Of the shards that have lately had requests.
     queues: HashMap<ShardId, Queue<T>>,
 }
@@ -48,29 +53,52 @@ struct Queue<T> {
 
 impl<T> Admission<T> {
     pub fn new(period: Micros) -> Admission<T> {
-        let (few, longest_queue, queues) = (FEW, LONGEST_QUEUE, HashMap::new());
-        Admission { period, few, spare: SPARE, longest_queue, is_slow: false, under_way: 0, queues }
+        Admission {
+            period,
+            burst: FEW,
+            spare: SPARE,
+            longest_queue: LONGEST_QUEUE,
+            is_slow: false,
+            under_way: 0,
+            waiting: 0,
+            backlog_at: None,
+            admitted: (0, 0),
+            queues: HashMap::new(),
+        }
     }
 
     /// For a coordinator. The same pace takes more under way between distant sites, whose deadline is longer.
     pub(crate) fn of_writes(deadline: Micros) -> Admission<T> {
         let for_distance = (deadline.saturating_sub(DEADLINE) / GRANULE) as usize;
         Admission {
-            few: FEW.min(FEW_WRITES + for_distance),
+            burst: FEW.min(FEW_WRITES + for_distance),
             spare: 1,
             ..Admission::new(BRIEF_WAIT)
         }
     }
 
+    /// The age at which a write is too old to begin its store.
+    pub(crate) fn last_start(&self, store_times: &StoreTimes, now: Micros) -> Micros {
+        if self.has_a_backlog(now) {
+            store_times.last_start_in_a_backlog(now)
+        } else {
+            store_times.last_start(now)
+        }
+    }
+
     /// Keeps no write waiting until it is too late for its store.
     pub(crate) fn heed(&mut self, store_times: &StoreTimes, now: Micros) {
-        self.longest_queue = store_times.last_start(now).min(LONGEST_QUEUE);
-        self.is_slow = store_times.is_slow(now);
+        self.longest_queue = self.last_start(store_times, now).min(LONGEST_QUEUE);
+        self.is_slow = self.has_a_backlog(now) && store_times.is_slow(now);
     }
 
     /// Gives the time at which [`Admission::expire`] will give it back, unless it has been admitted.
     pub fn push(&mut self, shard: ShardId, request: T, now: Micros) -> Micros {
         self.queue(shard, now).waiting.push_back((request, now));
+        self.waiting += 1;
+        if self.waiting > self.burst {
+            self.backlog_at = Some(now);
+        }
         now.saturating_add(self.longest_queue)
     }
 
@@ -88,6 +116,7 @@ impl<T> Admission<T> {
             return None;
         };
         self.take_room(shard, now).then_some(())?;
+        self.waiting -= 1;
         let waiting = &mut self.queues.get_mut(&shard)?.waiting;
         if now.abs_diff(oldest) >= self.longest_queue * 2 * BRIEF_WAIT / LONGEST_QUEUE {
             waiting.pop_back()
@@ -99,13 +128,16 @@ impl<T> Admission<T> {
     /// Gives a request that has waited too long.
     pub fn expire(&mut self, shard: ShardId, now: Micros) -> Option<T> {
         let waiting = &mut self.queues.get_mut(&shard)?.waiting;
-        Some(waiting.pop_front_if(|(_, came_at)| now.abs_diff(*came_at) >= self.longest_queue)?.0)
+        let (request, _) = waiting.pop_front_if(|it| now.abs_diff(it.1) >= self.longest_queue)?;
+        self.waiting -= 1;
+        Some(request)
     }
 
     pub fn take_waiting(&mut self, shard: ShardId, is_chosen: impl Fn(&T) -> bool) -> Vec<T> {
         let Some(Queue { waiting, .. }) = self.queues.get_mut(&shard) else { return Vec::new() };
         let chosen: VecDeque<_>;
         (chosen, *waiting) = waiting.drain(..).partition(|(request, _)| is_chosen(request));
+        self.waiting -= chosen.len();
         chosen.into_iter().map(|(request, _)| request).collect()
     }
 
@@ -125,9 +157,17 @@ impl<T> Admission<T> {
         queue
     }
 
+    fn has_a_backlog(&self, now: Micros) -> bool {
+        self.backlog_at.is_some_and(|at| now.abs_diff(at) < 2 * DEADLINE)
+    }
+
     fn take_room(&mut self, shard: ShardId, now: Micros) -> bool {
         let Admission { period, spare, is_slow, .. } = *self;
-        let is_few = self.under_way < self.few;
+        if now.abs_diff(self.admitted.0) >= INTERVAL {
+            self.admitted = (now, 0);
+        }
+        let is_a_trickle = self.admitted.1 < self.burst && !self.has_a_backlog(now);
+        let is_few = self.under_way < if is_a_trickle { FEW } else { self.burst };
         let queue = self.queue(shard, now);
         let elapsed = now.abs_diff(queue.period_began);
         if elapsed >= period {
@@ -138,6 +178,7 @@ impl<T> Admission<T> {
         let has_room = is_few || queue.under_way < spare + if is_slow { pace / 2 } else { pace };
         queue.under_way += usize::from(has_room);
         self.under_way += usize::from(has_room);
+        self.admitted.1 += usize::from(has_room);
         has_room
     }
 

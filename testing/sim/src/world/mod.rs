@@ -22,6 +22,7 @@ mod oracle;
 mod overtaken;
 mod plan;
 mod polled;
+mod rivals;
 mod revocations;
 mod tombstones;
 mod watches;
@@ -105,6 +106,8 @@ struct World {
     coverage: Coverage,
     calls_held_until: Micros,
     split_until: Micros,
+    /// The nodes that have begun to finish another's write, and until when their reads are lost.
+    finishers: BTreeMap<NodeId, Micros>,
     /// Some node has had so many operations at once that writes may have had to queue.
     has_been_busy: bool,
     /// A coordinator is taking a reply to a query. That completes no record, so it can only pass a settle on.
@@ -171,6 +174,7 @@ impl World {
             coverage: Coverage::default(),
             calls_held_until: 0,
             split_until: 0,
+            finishers: BTreeMap::new(),
             has_been_busy: false,
             is_hearing_a_query: false,
             is_calm: false,

@@ -51,6 +51,8 @@ pub struct Plan {
     pub holds: Option<f64>,
     /// The chance that the network splits just as a node sends a record to be stored.
     pub splits: f64,
+    /// The chance that a query or a store is lost, in a run with rival versions.
+    pub rival_loss: Option<f64>,
     pub faults: Vec<Fault>,
     pub fault_gap: Micros,
     pub downtime: Micros,
@@ -176,6 +178,7 @@ impl Plan {
             collection_period: None,
             holds: None,
             splits: 0.0,
+            rival_loss: None,
             versions: 8,
             has_troubles: false,
             faults,
@@ -226,6 +229,7 @@ impl Plan {
     /// One register has several versions under way at once, many of them deletes, so that its readers are outbid.
     pub fn add_rivals(&mut self, dice: &mut Dice) {
         (self.keys, self.shards, self.deletes) = (1, 1, 0.7);
+        self.rival_loss = Some(dice.pick(&[0.2, 0.4, 0.6]));
         (self.calm_at, self.request_gap) = (4 * SECOND, dice.pick(&[100, 400]) * MILLISECOND);
         (self.versioned, self.versions) = (dice.pick(&[0.1, 1.0, 1.0]), dice.pick(&[20, 100]));
         (self.lateness, self.loss) = (dice.pick(&[0.1, 0.3, 0.5]), dice.pick(&[0.0, 0.2]));

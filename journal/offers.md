@@ -44,7 +44,7 @@ In three alternate runs no write failed. The median was 3.9 to 6.7 ms before and
 A node's clock still seeds its proposals, so a fast one puts its shards' counters ahead. That was always so for conditional writes, and is now so for `DEL` and relayed `SET`s. A test that one wild `DEL` does not spread was therefore dropped.
 Neither the rule above nor a tombstone's age reads a counter as a time. `an_acceptance_that_was_held_up_replaces_no_later_write` and `tombstones_go_though_a_wrong_clock_has_put_every_counter_ahead` run with a node that is 35 years fast. The next epoch begins afresh.
 
-One use of the clock remains, and nothing is promised of it. A stock client's `SET` that its own node has called `UNCERTAIN` reserves nothing, so only the clock ranks a later one above it. While a shard's counters are ahead, as after any restart, either may win.
+One use of the clock remained, until [every plain write came to reserve](reserve-every-write.md). A stock client's `SET` that its own node has called `UNCERTAIN` reserves nothing, so only the clock ranks a later one above it. While a shard's counters are ahead, as after any restart, either may win.
 
 ## How it is checked
 

@@ -17,6 +17,7 @@ Independent testing showed this at once, and [`failed_conditions_store_for_ever`
 |---|---|
 | Count a horizon that a write quorum shows in one query | A replica may answer, restart, and recover from two that have not yet raised theirs. A finisher may also have copied the record above the horizon, with no reservation |
 | Ignore a record that a read quorum of the replies lacks | The record may be on three of the four that reply, while the horizon came from the other two replicas |
-| Store and confirm "my horizon is at least this" as a limit is, and have finishers reserve and query a write quorum | It seems sound. It needs a new figure in the limits, and an argument for moves and for members that hold their horizons back |
+| Store and confirm "my horizon is at least this", as a limit is | A member keeps an unsettled record below its horizon, and a recovery copies it back to those that lacked it |
+| Confirm also "I hold no unsettled record below it", and have finishers reserve and query a write quorum | We found no flaw. It needs a new figure in the limits, and an argument for moves, notaries and members that hold their horizons back |
 
 **The tests** are `a_horizon_hides_no_reservation` in [late_writes.rs](../testing/sim/tests/scripted/late_writes.rs), and [`horizon_lets_late_lock_through`](../testing/bugs/mended/horizon_lets_late_lock_through.py). Its `DELIFEQ`s are now refused until the network is mended, so it sends them again then.

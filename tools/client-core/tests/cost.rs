@@ -66,6 +66,17 @@ fn requests_on_three_racks_with_notaries() {
     );
 }
 
+#[test]
+fn a_stock_clients_set_costs_no_offer() {
+    let mut cluster = Cluster::filled(Membership::counted(&[0, 1, 2, 3, 4], 4).unwrap());
+    cluster.stock_outcomes = Some(Vec::new());
+    cluster.measure(plain);
+    assert_eq!(
+        cluster.measure(plain),
+        Cost { messages: 0, bytes: 0, allocations: 0, lookups: 0, digests: 0 }
+    );
+}
+
 fn read(key: u64) -> Operation {
     Operation::Read { key: Key::new(format!("merchant:{key:011}:key").as_bytes()) }
 }
@@ -87,6 +98,8 @@ struct Cluster {
     calls: Vec<(NodeId, Call)>,
     sending: Messages,
     wire: Wire,
+    /// If there is a list, requests go straight to node 0, and what a Redis client sends is not counted.
+    stock_outcomes: Option<Vec<(Ticket, Outcome)>>,
     now: Micros,
 }
 
@@ -110,8 +123,9 @@ impl Cluster {
             (coordinator, serving(&settings, node), Vec::new())
         };
         let nodes = membership.members().iter().map(node).collect();
-        let (calls, sending, wire) = Default::default();
-        let mut cluster = Cluster { client, nodes, calls, sending, wire, now: 1 << 50 };
+        let (calls, sending, wire, stock_outcomes) = Default::default();
+        let mut cluster =
+            Cluster { client, nodes, calls, sending, wire, stock_outcomes, now: 1 << 50 };
         for version in 1..=2 {
             cluster.measure(versioned(version));
             cluster.measure(plain);
@@ -140,13 +154,17 @@ impl Cluster {
 
     fn run(&mut self, requests: impl Iterator<Item = Operation>) {
         self.now += 100;
-        requests.for_each(|it| self.client.submit(0, 0, it, self.now, &mut self.calls));
+        let (coordinator, _, out) = &mut self.nodes[0];
+        requests.for_each(|it| match self.stock_outcomes {
+            Some(_) => coordinator.submit(0, 0, it, self.now, out),
+            None => self.client.submit(0, 0, it, self.now, &mut self.calls),
+        });
         while !(self.calls.is_empty() && self.nodes.iter().all(|node| node.2.is_empty())) {
             self.client.before_sending();
             std::mem::take(&mut self.calls).into_iter().for_each(|(to, it)| self.call(to, &it));
             (0..self.nodes.len() as NodeId).for_each(|node| self.send_from(node));
         }
-        let mut outcomes = Vec::new();
+        let mut outcomes = self.stock_outcomes.as_mut().map(std::mem::take).unwrap_or_default();
         self.client.take_outcomes(&mut outcomes);
         outcomes.retain(|(_, it)| matches!(it, Outcome::Written { .. } | Outcome::Read(Some(_))));
         assert_eq!((outcomes.len(), self.client.wake_at()), (PIPELINE, None));
@@ -181,7 +199,8 @@ impl Cluster {
             }
         }
         let mut outcomes = Vec::new();
-        self.nodes[usize::from(from)].0.take_outcomes(&mut outcomes);
+        let into = self.stock_outcomes.as_mut().unwrap_or(&mut outcomes);
+        self.nodes[usize::from(from)].0.take_outcomes(into);
         outcomes.into_iter().for_each(|(id, it)| self.reply(from, id, CallReply::Ran(it)));
     }
 }

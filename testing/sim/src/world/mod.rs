@@ -22,8 +22,8 @@ mod oracle;
 mod overtaken;
 mod plan;
 mod polled;
-mod rivals;
 mod revocations;
+mod rivals;
 mod tombstones;
 mod watches;
 

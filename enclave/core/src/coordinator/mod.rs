@@ -122,6 +122,8 @@ struct Task {
     started: Micros,
     /// It is a write whose sender has left an offer unanswered, so it has given up its place in the admission.
     has_made_way: bool,
+    /// It is a write that the admission counts as [prompt](Admission::on_prompt).
+    is_prompt: bool,
     /// It is a listing whose time begins again with each page.
     is_patient: bool,
     retry: Retry,
@@ -370,7 +372,8 @@ impl Coordinator {
     ) {
         let Some(outcome) = outcome else {
             self.send_offers(slot);
-            return self.wake_for(slot);
+            self.wake_for(slot);
+            return self.admit_behind(slot, now, out);
         };
         let shard = self.tasks[slot].shard;
         if matches!(outcome, Outcome::Listed(_)) {
@@ -597,6 +600,18 @@ impl Coordinator {
         }
     }
 
+    fn admit_behind(&mut self, slot: usize, now: Micros, out: &mut dyn Outbox) {
+        let Task { shard, is_prompt, has_made_way, work, .. } = &mut self.tasks[slot];
+        if matches!(work, Work::Write(it) if it.has_queried_promptly(now))
+            && !*has_made_way
+            && !std::mem::replace(is_prompt, true)
+        {
+            let shard = *shard;
+            self.admission.on_prompt();
+            self.admit_writes(shard, now, out);
+        }
+    }
+
     fn admit_listings(&mut self, shard: ShardId, now: Micros, out: &mut dyn Outbox) {
         while let Some((ticket, turn)) = self.listings.next(shard, now) {
             let failure = match turn {
@@ -650,6 +665,7 @@ impl Coordinator {
             shard,
             started,
             has_made_way: false,
+            is_prompt: false,
             is_patient: false,
             retry,
             stranded,
@@ -703,6 +719,9 @@ impl Coordinator {
     fn end(&mut self, slot: usize, outcome: Outcome) -> (Task, Option<usize>) {
         let task = self.tasks.remove(slot);
         let held = self.end_round(slot, &task, &outcome);
+        if task.is_prompt {
+            self.admission.forget_prompt();
+        }
         if task.work.is_write() && !task.has_made_way {
             match outcome {
                 Outcome::Failed(_) => self.admission.on_failed(task.shard),

@@ -69,6 +69,9 @@ impl Coordinator {
         if made_at.is_some_and(|at| now.abs_diff(at) >= INTERVAL)
             && !std::mem::replace(&mut task.has_made_way, true)
         {
+            if std::mem::take(&mut task.is_prompt) {
+                self.admission.forget_prompt();
+            }
             self.admission.on_ended(task.shard);
         }
     }

@@ -175,6 +175,11 @@ impl Writing {
         matches!(&self.stage, Stage::Finishing(finish, _) if finish.has_sought_confirmation)
     }
 
+    pub fn has_queried_promptly(&self, now: Micros) -> bool {
+        matches!(self.stage, Stage::Offering(_) | Stage::Finishing(..))
+            && now.abs_diff(self.proposed_at) < SLOW_ROUND
+    }
+
     pub fn is_pausing(&self) -> bool {
         matches!(self.stage, Stage::Pausing(_) | Stage::GivingWay)
     }

@@ -188,3 +188,19 @@ fn a_write_that_has_stored_waits_for_links_that_have_failed() {
     rig.serve_writes(0);
     assert_eq!(rig.outcome(), Some(Outcome::Written { existed: false }));
 }
+
+/// No store is answered, as if the disks were slow.
+#[test]
+fn a_burst_goes_on_for_as_long_as_its_queries_come_back_at_once() {
+    for (query_ms, begun) in [(1, 200), (30, HELD_FROM as usize)] {
+        let (mut rig, mut stored) = (Rig::new(OUTSIDER), 0);
+        rig.flood(1, 0..200);
+        while !rig.asked.is_empty() {
+            rig.now += query_ms * MILLISECOND;
+            rig.answer_each(|_| unwritten(false));
+            let is_store = |it: &mut (_, _, Request)| matches!(it.2, Request::Store { .. });
+            stored += rig.asked.extract_if(.., is_store).filter(|it| it.0 == 0).count();
+        }
+        assert_eq!(stored, begun);
+    }
+}

@@ -32,6 +32,8 @@ pub struct Admission<T> {
     /// Requests are running out of time, so half as many may be under way.
     is_slow: bool,
     under_way: usize,
+    /// Those under way that have [met no queue](Admission::on_prompt).
+    prompt: usize,
     waiting: usize,
     backlog_at: Option<Micros>,
     /// When the interval began, and how many have been admitted in it.
@@ -60,6 +62,7 @@ impl<T> Admission<T> {
             longest_queue: LONGEST_QUEUE,
             is_slow: false,
             under_way: 0,
+            prompt: 0,
             waiting: 0,
             backlog_at: None,
             admitted: (0, 0),
@@ -141,6 +144,17 @@ impl<T> Admission<T> {
         chosen.into_iter().map(|(request, _)| request).collect()
     }
 
+    /// A write's query has come back at once, though it left behind the stores of those before it. So the links have room
+    /// for another, however long the disks take.
+    pub(crate) fn on_prompt(&mut self) {
+        self.prompt += 1;
+    }
+
+    /// Comes just before that write's end.
+    pub(crate) fn forget_prompt(&mut self) {
+        self.prompt -= 1;
+    }
+
     pub fn on_ended(&mut self, shard: ShardId) {
         self.make_way(shard).ended += 1;
     }
@@ -167,7 +181,8 @@ impl<T> Admission<T> {
             self.admitted = (now, 0);
         }
         let is_a_trickle = self.admitted.1 < self.burst && !self.has_a_backlog(now);
-        let is_few = self.under_way < if is_a_trickle { FEW } else { self.burst };
+        let is_few =
+            self.under_way < FEW && (is_a_trickle || self.under_way - self.prompt < self.burst);
         let queue = self.queue(shard, now);
         let elapsed = now.abs_diff(queue.period_began);
         if elapsed >= period {

@@ -23,7 +23,13 @@
 
 Reads and the library's writes cost what they did: `cargo test -p pawl-client-core --test cost` has the same counts.
 
-COSTS
+| One `SET` from a stock client, on five replicas | Before | After |
+|---|---|---|
+| Round trips | 3 | 3 |
+| Messages | 22 | 26 |
+| Bytes | 2,267 | 2,830 |
+| Allocations | 12 | 14 |
+| Lookups | 7 | 9 |
 
 A stock client's `SET` or `HSET` now queries a write quorum of replicas, and waits for the slowest of those. The first `SET` after 1.8 quiet seconds in a shard raises the limit, which takes two or three more round trips.
 In 100 seeds of `pawl-sim races restart --quorums w4 --stall-ms 30 --deletes of-new-keys`, the median write went from 8.0 to 9.3 ms, and p99 from 33 to 39 ms. None failed.

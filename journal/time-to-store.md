@@ -32,6 +32,9 @@ No rule was enough alone. A log of each uncertain write showed why:
 
 We first applied the small admission and the wide margin to all writes. The simulated crowd then lost writes when every link became 50 ms slower, though nothing queued. Both now apply only to a burst or a backlog. Otherwise a write needs only the time that the last store took.
 
+A burst of 200 writes to disks that take a second then needed over 10 s of tries, which `slow_disks_heal_late` showed. Slow disks and a full link both make stores slow, but only a full link delays the next query. So a write whose query has come back within 25 ms no longer counts toward the 32.
+That left 103 in doubt with `--steal`, since a node that runs in fits has prompt queries too. It does not apply for a second after the node has stood still. That alone left 207, so such a pause also counts as a backlog.
+
 ## The cost
 
 An overloaded node refuses more writes, and sooner. So the preload of `pawl bench` no longer gives up at the first pass in which every write gets `TRYAGAIN`, but after 10 s of those.

@@ -496,6 +496,9 @@ impl Coordinator {
         if !self.wake_at.is_some_and(has_come) {
             return;
         }
+        if self.wake_at.is_some_and(|at| now.abs_diff(at) >= INTERVAL) {
+            self.admission.on_held_up(now);
+        }
         let due: Vec<usize> = self
             .tasks
             .iter()

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use hashbrown::HashMap;
 
-use super::{BRIEF_WAIT, DEADLINE, GRANULE, INTERVAL, Micros, StoreTimes};
+use super::{BRIEF_WAIT, DEADLINE, GRANULE, INTERVAL, MEMORY, Micros, StoreTimes};
 use crate::ShardId;
 
 /// With fewer under way in all shards, nothing is held back. So few are not the cause of an overload,
@@ -36,6 +36,7 @@ pub struct Admission<T> {
     prompt: usize,
     waiting: usize,
     backlog_at: Option<Micros>,
+    held_up_at: Option<Micros>,
     /// When the interval began, and how many have been admitted in it.
     admitted: (Micros, usize),
     /// Of the shards that have lately had requests.
@@ -65,6 +66,7 @@ impl<T> Admission<T> {
             prompt: 0,
             waiting: 0,
             backlog_at: None,
+            held_up_at: None,
             admitted: (0, 0),
             queues: HashMap::new(),
         }
@@ -150,7 +152,13 @@ impl<T> Admission<T> {
         self.prompt += 1;
     }
 
-    /// Comes just before that write's end.
+    /// The node itself has stood still, so a backlog may be waiting in its sockets. Between such pauses every query
+    /// is prompt, and that shows nothing.
+    pub(crate) fn on_held_up(&mut self, now: Micros) {
+        (self.held_up_at, self.backlog_at) = (Some(now), Some(now));
+    }
+
+    /// Comes just before a prompt write's end.
     pub(crate) fn forget_prompt(&mut self) {
         self.prompt -= 1;
     }
@@ -181,8 +189,9 @@ impl<T> Admission<T> {
             self.admitted = (now, 0);
         }
         let is_a_trickle = self.admitted.1 < self.burst && !self.has_a_backlog(now);
-        let is_few =
-            self.under_way < FEW && (is_a_trickle || self.under_way - self.prompt < self.burst);
+        let is_steady = self.held_up_at.is_none_or(|at| now.abs_diff(at) >= MEMORY);
+        let queued = self.under_way - if is_steady { self.prompt } else { 0 };
+        let is_few = self.under_way < FEW && (is_a_trickle || queued < self.burst);
         let queue = self.queue(shard, now);
         let elapsed = now.abs_diff(queue.period_began);
         if elapsed >= period {

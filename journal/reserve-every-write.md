@@ -48,5 +48,3 @@ A close is now noticed at once, so calling off is common. It used to fail every 
 The oracle let a stock client's `UNCERTAIN` write land at any time. It now holds that write to the library's rule, and so it does a write whose node loses power, unless the run has clones.
 
 Seeds 8,000 to 9,999 are new, and mix with the families that hold writes and forget tombstones. The even ones split the network into two sides, often just as a store leaves. The odd ones have one key and many rival versions. 13 of those 2,000 seeds convicted the code of release 0.5.0 of a late write.
-
-RIVALS

@@ -39,5 +39,3 @@ That left 103 in doubt with `--steal`, since a node that runs in fits has prompt
 
 An overloaded node refuses more writes, and sooner. So the preload of `pawl bench` no longer gives up at the first pass in which every write gets `TRYAGAIN`, but after 10 s of those.
 A write whose store is cut off ends `UNCERTAIN` at its deadline, and not after 0.4 s.
-
-FINAL

@@ -21,6 +21,7 @@ We chose most scripts by reading them, and by their earlier failures. Those of t
 | `proxy_del_outlasts_two_seconds` | 2.25 s for what takes 1.92 s | `a_proxys_deletes_have_only_the_time_that_its_reads_of_the_keys_have_left` | timed: a proxy's deletes share the deadline of its reads | The proxy's timer |
 | `scan_over_a_narrow_link` | No failed scan over full links, after an import of 256,000 keys | `a_scans_first_bucket_goes_on_while_pages_come_and_no_longer`<br>`a_long_listing_is_awaited_while_its_node_lives`<br>`a_scans_later_buckets_wait_for_its_first_and_end_at_the_deadline_though_pages_come` | timed: a scan's first listing goes on while pages come<br>timed: the library awaits a listing while its node lives<br>a scan's later buckets wait for its first | The size of a page |
 | `slow_coordinator_leaves_bulk_writes_uncertain` | At most 100 writes in doubt, of 180,000 | `no_store_begins_that_has_too_little_time_left`<br>`a_write_that_has_stored_waits_for_links_that_have_failed` | time to store: no store begins that has too little time left<br>time to store: a write that has stored waits for links that have failed | That the margins suit a real link |
+| `slow_disks_throttle_writes`, `stall_throttles_distant_writes` | Few of 300 writes a second are refused | `writes_that_come_a_few_at_a_time_are_not_held_back` | time to store: a trickle of writes is not held back | How soon a stall is forgotten |
 | `prompt_client_dropped` | No prompt client is dropped, though one is excused for only 0.5 s | `one_that_is_passed_over_goes_last_and_only_until_its_next_turn`<br>`a_slow_client_is_excused_while_the_node_has_yet_to_read_it` | timed: a slow client that waits for the node goes last<br>timed: a slow client whose request waits to be read is excused | The excuse for replies that are held back, and the second try at sending |
 | `distant_checks_fail_lone_writes` | No failed write, though one takes 13 round trips of 100 ms | `a_distant_versioned_write_has_the_time_of_its_rounds_before_a_second_copy`<br>`a_relayed_plain_write_raises_the_limit_on_the_first_replicas_word`<br>`a_write_does_not_wait_for_the_spared_replicas_if_the_late_one_answers_after_all` | timed: a versioned write's first copy is given the time of its rounds<br>timed: a relayed plain write raises the limit on one replica's word<br>timed: a query goes on without the spared members that it has asked | A distant write's total of round trips, and the early dial |
 | `narrow_catch_up_gains_nothing` | A quarter of a narrow link's bytes are gained | `an_abandoned_record_that_is_outbid_and_found_settled_is_settled_everywhere`<br>`a_catch_up_whose_links_keep_failing_does_not_leave_its_peers_afresh_each_time`<br>`a_request_is_sent_again_only_after_its_reply_or_a_long_time` | a helper passes on the settle that it found<br>a catch-up remembers its departures until it is done<br>timed: a link drops a copy of a request that it owes a reply to | The bound on a sweep, and [a short cut](bug-narrow-catch-up-gains-nothing.md#what-is-still-open), after which the script can fail |

@@ -38,7 +38,8 @@ impl StoreTimes {
 
     pub fn on_waiting(&mut self, time: Micros, now: Micros) {
         if time >= self.longest.faded(now) {
-            self.longest = Sample { time: time.min(self.deadline), at: now };
+            // So that the longest stall has faded well within the time in which a fault must heal.
+            self.longest = Sample { time: time.min(self.deadline / 2), at: now };
         }
     }
 

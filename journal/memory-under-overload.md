@@ -36,6 +36,7 @@ The first row is a release build, and the others are `dev` builds.
 | Find | Cause | Fix |
 |---|---|---|
 | Versioned writes of 4 KB took nodes to 182 MiB in containers of 128 | A promise keeps its record for two seconds or more | Promises count, with their keys, and hold new writes back. The peak was then 120 here and 132 in that testing |
+| With a round trip of 600 ms, [a brief load](../testing/bugs/mended/brief_load_stops_all_writes.py) then stopped all writes for 13 s | Only age freed promises, and distant ones last long | Past their pool, members forget the older ones at each poll. Writes that are under way may be outbid |
 | [Deletes of 1,024 long keys](../testing/bugs/mended/long_keys_pass_the_container.py) took a node to 448 MiB in a container of 256 | An operation counted only its value | It also counts its key, and 1 or 2 KiB for its state. The peak was then 232. A command is taken or refused whole |
 | [Six clients with one large reply each](../testing/bugs/mended/few_large_replies_drop_clients.py) lost connections | We had divided the slow clients' budget among the workers | Each worker may again have 32 MiB, unless the others have left less |
 

@@ -10,7 +10,7 @@ import time
 
 from floodrig import write, write_with_stalls
 from memoryrig import container_mib, resident_mib, restart_with_quota
-from rig import flag, main, option, say, until
+from rig import CONTROL, flag, main, say, until
 
 QUOTA_MIB = 200
 CONTAINER_MIB = container_mib(QUOTA_MIB)
@@ -31,7 +31,7 @@ def scenario(rig):
     write(rig, 5, 8, lambda replies, keys: replies.total() < len(keys))
     show(rig, "with all the registers written")
 
-    end = time.monotonic() + option("seconds", 30)
+    end = time.monotonic() + (30 if CONTROL else 85)
     write_with_stalls(rig, lambda: time.monotonic() < end)
     show(rig, "at its end")
     has_shrunk = until(lambda: max(resident_mib(rig)) <= AT_REST_MIB, 20)

@@ -9,7 +9,7 @@ use hashbrown::DefaultHashBuilder;
 use indexmap::{Equivalent, IndexMap};
 use smallvec::SmallVec;
 
-use crate::flow::timing::MEMORY;
+use crate::flow::timing::{BRIEF_WAIT, MEMORY};
 use crate::table::{fetch, fetch_next};
 use crate::{
     Descent, Epoch, Key, Limits, Micros, Parent, Prepare, Promise, Promised, Proposal, Record,
@@ -249,8 +249,10 @@ impl Promises {
         (version > 0 && forgotten <= since.counter).then(|| entry?.accepted.as_ref())
     }
 
-    pub fn poll(&mut self, now: Micros, settings: &Settings) {
-        if now.abs_diff(self.aged_at) >= MEMORY + settings.for_distance() {
+    /// Between distant sites, new writes would wait many seconds for promises to grow old.
+    pub fn poll(&mut self, now: Micros, settings: &Settings, must_forget: bool) {
+        let period = if must_forget { BRIEF_WAIT } else { MEMORY + settings.for_distance() };
+        if now.abs_diff(self.aged_at) >= period {
             self.aged_at = now;
             self.forget_older();
         }

@@ -22,8 +22,9 @@ pub enum Quota {
 pub struct Quotas {
     pub registers: Quota,
     /// For the copies that a register holds while a write of it is under way. An overload leaves many.
-    /// It is also reached while the members remember too many recent writes.
     pub unsettled: Quota,
+    /// The members remember too many recent writes. They forget the older ones early, and new writes wait for that.
+    pub must_forget: bool,
     /// The shard cannot finish a half-stored write without this member. Such a write may have been read, so it
     /// cannot be dropped, and a revocation waits for it. The member takes it though its margin is spent.
     pub may_overdraw: bool,
@@ -44,9 +45,9 @@ impl Quotas {
         self.registers == Quota::Spent
     }
 
-    /// Whether new writes must wait until some of those under way have settled.
+    /// Whether new writes must wait until some of those under way have settled, or been forgotten.
     pub(super) fn is_crowded(self) -> bool {
-        self.unsettled != Quota::Free
+        self.unsettled != Quota::Free || self.must_forget
     }
 
     /// To finish a write is what frees its unsettled records, so those never stand in the way of that.

@@ -293,7 +293,7 @@ impl Serving {
 
     /// Does the background work.
     pub fn poll(&mut self, peers: &[(NodeId, Report)], context: &mut Context) {
-        self.promises.poll(context.now, self.table.settings());
+        self.promises.poll(context.now, self.table.settings(), self.quota.must_forget);
         self.table.shrink();
         self.feed.take_if(|feed| !feed.poll(self.table.settings().memberships.len(), context.now));
         self.hold.poll(self.table.settings().collection_period, context.now);

@@ -105,3 +105,20 @@ fn a_versioned_record_counts_for_as_long_as_its_promise_holds_a_copy() {
     }
     assert_eq!(rig.replica.promised_bytes(), 0);
 }
+
+#[test]
+fn a_member_that_remembers_too_much_forgets_within_two_ticks() {
+    for must_forget in [false, true] {
+        let mut rig = Rig::serving(ME, &[]);
+        rig.now += 2_000_000;
+        rig.poll(&[]);
+        let record = Record::new(KEY, Tag { version: 1, ..tag(1) }, Some(&[0; 4000]));
+        assert!(takes(&mut rig, record, Parent::None));
+        rig.replica.set_quota(Quotas { must_forget, ..Quotas::default() });
+        for _ in 0..2 {
+            rig.now += pawl_core::TICK;
+            rig.poll(&[]);
+        }
+        assert_eq!(rig.replica.promised_bytes() == 0, must_forget);
+    }
+}

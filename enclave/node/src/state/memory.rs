@@ -17,7 +17,7 @@ const OPERATIONS_BYTES: (u64, u64) = (8 << 20, 32 << 20);
 const WORKER_POOL_BYTES: (u64, u64) = (1 << 20, 256 << 20);
 /// For all the workers' slow clients, with a thirty-second of the quota. A client is dropped past it, so it is ample.
 const SLOW_BYTES: u64 = 64 << 20;
-/// For promises, with an eighth of the quota. They last about two seconds, so this limits the rate of writes.
+/// For promises, with an eighth of the quota. Past it, new writes wait up to a second for the older ones to be forgotten.
 const PROMISED_BYTES: u64 = 32 << 20;
 /// Promises and unsettled records count in these steps, so that most small writes leave the workers' shared total alone.
 const STEP_BYTES: u64 = 4 << 10;
@@ -109,10 +109,8 @@ impl Memory {
         let most_promised = PROMISED_BYTES + self.quota_bytes.load(Relaxed) / 8;
         Quotas {
             registers,
-            unsettled: match standing(claimed, pool, pool / 2) {
-                Quota::Free if self.promised_bytes.load(Relaxed) >= most_promised => Quota::Reached,
-                quota => quota,
-            },
+            unsettled: standing(claimed, pool, pool / 2),
+            must_forget: self.promised_bytes.load(Relaxed) >= most_promised,
             may_overdraw: registers == Quota::Spent
                 && share.is_needed.load(Relaxed)
                 && self.within_margins(0, MARGINS_FOR_FINISHING) != Quota::Spent,
@@ -205,9 +203,9 @@ mod tests {
         memory.set_quota(64 << 20);
         let quotas = [39, 40, 400, 0].map(|mib| {
             memory.count_promises(&busy, mib << 20);
-            memory.quotas_of(&other).unsettled
+            memory.quotas_of(&other).must_forget
         });
-        assert_eq!(quotas, [Quota::Free, Quota::Reached, Quota::Reached, Quota::Free]);
+        assert_eq!(quotas, [false, true, true, false]);
     }
 
     #[test]

@@ -9,18 +9,19 @@ from redorig import add, restart
 from rig import CONTROL, main, say, sh, until
 
 OLD = (0, 1, 2, 3, 4)
+BULK = 1500
 
 
 def scenario(rig):
     rig.form()
-    rig.load(1500, 4000, prefix="bulk")
-    rig.put(0, "key", 1, "retired")
+    rig.load(BULK, 4000, prefix="bulk")
     add(rig, 5)
 
     say("a retirement is interrupted while node 5 copies the shard")
     rig.narrow(5, 4)
+    before = rig.bytes_into(5)
     command = rig.begin("retire", "--node", 4, "--yes")
-    assert until(lambda: rig.status()["shards"][0].get("move"), 30)
+    assert until(lambda: rig.bytes_into(5) > before + 500_000, 30)
     command.kill()
     assert rig.status()["shards"][0]["move"]["stage"] == "preparing"
     sh("tc", "qdisc", "del", "dev", "m5", "root")
@@ -28,7 +29,9 @@ def scenario(rig):
     assert until(lambda: rig.ready(5, "/readyz/disk"), 30)
     rig.snapshot("old", *OLD)
     rig.put(0, "key", 2, "current")
-    time.sleep(3)
+    # No write waits for a node at this stage, so it may have to catch up.
+    assert until(lambda: rig.metrics(5)["pawl_registers"] == BULK + 1, 60)
+    time.sleep(1)
 
     say("a mistaken salvage: the other disks are old, and node 5 is off")
     restart(rig, *OLD, old=OLD)

@@ -20,6 +20,15 @@ Five nodes and the clients shared four cores of a busy machine. Each row is one 
 
 The first row is a release build, and the others are `dev` builds.
 
+With the fixes for the finds below, on 1,200 connections for 16 s:
+
+| Quota, MiB | Container | Highest peak | Ten seconds later | `pawl user remove` had succeeded after |
+|---|---|---|---|---|
+| 200 | 522 | 395 | 270 | 0.9 s |
+| 96 | 256 | **279** | 172 | 0.5 s |
+
+The clients wait for their replies, so the load is in what they have outstanding, and not in a rate that was measured to be ten times the nodes'.
+
 ## What was tried
 
 | Option | Verdict |
@@ -49,6 +58,6 @@ The first row is a release build, and the others are `dev` builds.
 
 ## Still not counted
 
-The pools have floors, so a container of 128 MiB is too small for them all.
+The pools have floors, so a container of 256 MiB is too small for them all at once.
 
 Each connection holds its TLS state, up to 32 KB of input and up to 1,024 commands. With 600 connections to each node the peak was 357 MiB. Tens of thousands of deep pipelines need a lower quota.

@@ -48,3 +48,6 @@ A close is now noticed at once, so calling off is common. It used to fail every 
 The oracle let a stock client's `UNCERTAIN` write land at any time. It now holds that write to the library's rule, and so it does a write whose node loses power, unless the run has clones.
 
 Seeds 8,000 to 9,999 are new, and mix with the families that hold writes and forget tombstones. The even ones split the network into two sides, often just as a store leaves. The odd ones have one key and many rival versions. 13 of those 2,000 seeds convicted the code of release 0.5.0 of a late write.
+
+Rival versions alone found no read that [forgets a version](bug-read-forgets-version.md), since the reader's own reads answered it first. The host now loses those while it finishes a write, loses most settles, and lets every fourth version reach only one node.
+With a withheld tombstone taken for an absent key, as in 0.5.0, one of 1,500 such seeds fails. That is seed 8,953, which CI runs. A change to the timing of writes may move it, and `testing/mutations/run withheld:` then says so.

@@ -43,6 +43,12 @@ fn a_node_that_cannot_take_a_manifest_never_carries_on_without_it() {
     }
 }
 
+/// Few seeds lead a reader to a record that is withheld. See journal/reserve-every-write.md.
+#[test]
+fn a_reader_among_rival_versions_forgets_none() {
+    pawl_sim::simulate(8_953, false);
+}
+
 /// See journal/harness-findings.md.
 #[test]
 fn a_register_may_be_called_lost_if_it_was_when_the_request_began() {

@@ -36,6 +36,9 @@ impl World {
             0 => Intent::List,
             8..=10 if self.plan.has_changes => self.any_change(key, 0),
             1..=10 => Intent::Read,
+            12..=14 if self.plan.rival_loss.is_some() => {
+                self.oracle.last_versioned_write(key).unwrap_or(Intent::Read)
+            }
             11 => self.oracle.last_versioned_write(key).unwrap_or(Intent::Read),
             _ => {
                 // Versions rise slowly and unevenly, so that writes tie and come late.

@@ -32,7 +32,7 @@ impl World {
             self.check_pages(from, &message, true);
             if self.agenda.now() < self.machine(to).deaf_until[usize::from(from)]
                 || self.is_sabotaged(to, &message)
-                || self.is_lost_among_rivals(from, &message)
+                || self.is_lost_among_rivals(from, to, &message)
             {
                 continue;
             }

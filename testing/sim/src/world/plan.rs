@@ -229,10 +229,10 @@ impl Plan {
     /// One register has several versions under way at once, many of them deletes, so that its readers are outbid.
     pub fn add_rivals(&mut self, dice: &mut Dice) {
         (self.keys, self.shards, self.deletes) = (1, 1, 0.7);
-        self.rival_loss = Some(dice.pick(&[0.2, 0.4, 0.6]));
+        self.rival_loss = Some(dice.pick(&[0.1, 0.3, 0.5]));
         (self.calm_at, self.request_gap) = (4 * SECOND, dice.pick(&[100, 400]) * MILLISECOND);
-        (self.versioned, self.versions) = (dice.pick(&[0.1, 1.0, 1.0]), dice.pick(&[20, 100]));
-        (self.lateness, self.loss) = (dice.pick(&[0.1, 0.3, 0.5]), dice.pick(&[0.0, 0.2]));
+        (self.versioned, self.versions) = (dice.pick(&[0.1, 1.0, 1.0]), dice.pick(&[4, 8, 20]));
+        (self.lateness, self.loss) = (dice.pick(&[0.02, 0.1, 0.3]), 0.0);
         (self.bursts, self.fault_gap) = (0.0, self.fault_gap.max(2 * SECOND));
         if dice.chance(0.7) {
             (self.faults, self.ambush) = (vec![Fault::ClockJump], 0.0);

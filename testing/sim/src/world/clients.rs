@@ -113,7 +113,9 @@ impl World {
     }
 
     pub fn take_outcomes(&mut self, id: NodeId) {
-        self.has_been_busy |= self.machine(id).node.engine.coordinator.operations() > FEW_WRITES;
+        if self.machine(id).node.engine.coordinator.operations() > FEW_WRITES {
+            self.met_a_queue.extend(self.oracle.open_writes());
+        }
         let (clock, machine) = (self.clock(id), self.machine(id));
         let outcomes = machine.node.take_outcomes(clock, &mut Sent::new());
         if outcomes.is_empty() || !machine.is_on {
@@ -177,7 +179,9 @@ impl World {
             }
             Outcome::Failed(Failure::Lost) => panic!("no disk here has a bare tag"),
             // A node runs only a few of a shard's listings at once, and refuses one that has waited out its time.
-            Outcome::Failed(Failure::Overloaded) if has_queued || self.has_been_busy => {
+            Outcome::Failed(Failure::Overloaded)
+                if has_queued || self.met_a_queue.contains(&ticket) =>
+            {
                 Mark::RefusedNoQuorum
             }
             Outcome::Failed(Failure::Overloaded) => {

@@ -27,7 +27,7 @@ mod rivals;
 mod tombstones;
 mod watches;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -108,8 +108,8 @@ struct World {
     split_until: Micros,
     /// The nodes that have begun to finish another's write, and until when their reads are lost.
     finishers: BTreeMap<NodeId, Micros>,
-    /// Some node has had so many operations at once that writes may have had to queue.
-    has_been_busy: bool,
+    /// The writes that were open while some node had so many operations that writes may have had to queue.
+    met_a_queue: BTreeSet<Ticket>,
     /// A coordinator is taking a reply to a query. That completes no record, so it can only pass a settle on.
     is_hearing_a_query: bool,
     is_calm: bool,
@@ -175,7 +175,7 @@ impl World {
             calls_held_until: 0,
             split_until: 0,
             finishers: BTreeMap::new(),
-            has_been_busy: false,
+            met_a_queue: BTreeSet::new(),
             is_hearing_a_query: false,
             is_calm: false,
             is_traced,

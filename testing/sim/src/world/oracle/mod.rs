@@ -138,6 +138,11 @@ impl Oracle {
         (!request.is_open).then_some(request.has_succeeded)
     }
 
+    pub fn open_writes(&self) -> impl Iterator<Item = Ticket> {
+        let all = (0..).zip(&self.requests);
+        all.filter(|(_, it)| it.is_open && it.op.kind == Kind::Write).map(|(ticket, _)| ticket)
+    }
+
     pub fn has_open_requests(&self) -> bool {
         self.requests.iter().any(|request| request.is_open)
     }

@@ -103,3 +103,6 @@ None of these is traced.
 - A node that accepts a connection and hangs up counts as off for a salvage. A disk that a salvage first saw with unread files may come back older unnoticed.
 - A watcher that pauses for 2.5 s between the parts of a long reply gets "too many requests" from an idle cluster. It misses nothing.
 - Cluster clients got `TRYAGAIN` for up to 2 s after a silent node returned. Eleven writes were refused under wrong clocks, and were not traced.
+- A redo of the last salvage also demands a dead machine's disk from an earlier, correct one. Foreign files are deleted after a day. A summarised log of epochs forgets what a salvage lacked. A lacked node that returns on an older snapshot counts as in sight.
+- A node that returned after some shards had shrunk and others had grown once peaked at 700 MiB, with a quota of 450. Five other clusters did not repeat it.
+- With a new proxy and old nodes, the first two connections after each reset were refused. In one storm, `salvage --no-redo --yes` blamed unreadable files on a node that waited for `readmit`.

@@ -20,3 +20,11 @@ The record of the storms was checked against the list of promises.
 ## The fixes
 
 **Racks, notes and receipts.** Six bugs were found, of which two lost a write in a salvage. One of those two was new: a restarted keeper saved no notes if the nodes' clocks were slow. All six are mended ([racks](bug-replacement-weakens-cluster.md), [notes](bug-salvage-ignores-what-it-knows.md), [receipts](bug-receipt-does-not-guard.md)). The changed tests were judged as strict as before, but for one assertion in `scripted/notes`, which a new test makes up for.
+
+**Late writes and withheld records.** About 15,000 writes whose clients closed, reset or half-closed were checked, and none was wrong. The release fails 205 of 713 such cases. So were 48,000 operations with rival versions, and five storms, with old and new proxies and nodes mixed. Three regressions were found. A proxy with a fast clock let a held handshake undo a reset. The smaller admission of writes refused a load that 0.5.0 carried, with slow disks and after a stall between distant nodes. One cluster for each client, ioredis's map, `MULTI` and dropped calls were only read.
+
+**Kept disks.** Eleven bugs were found. In seven, a redo exited with 0 and a retired version was served. One was a false `WEAKENED`. 24 random chains on real processes held.
+
+**Manifests and memory.** Nothing was found against the rule for manifests and lists, and no write was lost in two floods of 215,000 writes with rollbacks. Four bugs were found in the bounds on memory, of which two were regressions.
+
+The changed tests of these three groups were read too. Those that had become weaker were the admission's numbers, the simulator's excuse for `Overloaded`, the patience of `pawl bench --preload`, and the length of one flood. Three scripts of restores, which now drop the connections to a frozen node, had no second reader.

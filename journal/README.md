@@ -38,6 +38,9 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Watches](watches.md): how a watch knows that nothing has changed, and what a million cost.
 - [The protocol's corner cases](protocol-corner-cases.md): the longer arguments and timing details behind the rules.
 - [Dividing the protocol's page](protocol-pages.md): a third of the length on the main page, and more words in all.
+- [Disks that a salvage lacked](lacked-disks.md).
+- [Every plain write reserves its proposal](reserve-every-write.md).
+- [A link counts only once what it announced has been taken](taking-announcements.md).
 
 ## The server
 
@@ -92,6 +95,10 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [Floods at full size](floods-at-full-size.md): floods, a zone's return and deploys in the whole crowd, and a proxy's CPU.
 - [Earlier figures of the crowd](crowd-figures.md): floods, outages and deploys on real nodes, one run of each.
 - [A stated round trip](stated-round-trip.md): giving requests more time between distant sites.
+- [What a close calls off, and when the server looks](closes-and-half-closes.md).
+- [Bounding memory under an overload](memory-under-overload.md).
+- [The reordered pipelines that are left](reordered-pipelines.md).
+- [Time to store](time-to-store.md).
 
 ## Using and running it
 
@@ -164,6 +171,8 @@ A page tells what was known when it was written. [The documents](../docs) tell w
 - [A test that raced its own pipeline](flaky-pipeline-test.md): why it failed once in CI, and what replaced it.
 - [Each test has cores of its own](pinned-tests.md): what the jobs of CI take, and how they are budgeted.
 - [Scripts that left CI](timed-scripts.md): those that a stall can fail, and the deterministic tests that stand for them.
+- [What the first fixes since 0.5.0 cost the main job](cost-of-the-first-fixes.md).
+- [Independent testing of 0.5.0, and of the first fixes](testing-of-0.5.0.md).
 
 ## Bugs
 
@@ -305,7 +314,7 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [A budget of the chart blocked upgrades on AKS](bug-budget-blocks-managed-upgrades.md).
 - [The guide understated what distant notaries cost](bug-guide-understates-distant-notaries.md).
 - [A catch-up over a narrow link gained nothing](bug-narrow-catch-up-gains-nothing.md).
-- [After an erasure, nodes delete the files that a redo needs](bug-erase-makes-redo-lose-mended-files.md), which is open.
+- [After an erasure, nodes delete the files that a redo needs](bug-erase-makes-redo-lose-mended-files.md).
 - [One unread file lifts the log's limit for a whole run](bug-failed-read-lifts-log-limit.md), which is open.
 - [A stopping node kept new clients waiting in silence](bug-lingering-node-holds-new-clients.md).
 - [After an erasure, nodes deleted the files that a redo needed](bug-erase-makes-redo-lose-mended-files.md).
@@ -582,3 +591,50 @@ The README lists [those that are still open](../README.md#known-issues), and the
 - [One client's clock or counter let held writes win in a whole shard](bug-client-counter-spreads.md).
 - [One past clock error made a shard keep all its later deletes](bug-fast-clock-keeps-tombstones.md).
 - [A write with no rival was UNCERTAIN when its node stopped](bug-lone-write-in-doubt.md).
+
+### Of release 0.5.0
+
+- [A wrong calendar aborted a node](bug-calendar-aborts-node.md).
+- [Moves, erasures, rotations and full disks deleted kept disks](bug-commands-delete-kept-disks.md).
+- [One damaged shard let a salvage open a blank one](bug-damaged-shard-opens-blank-one.md).
+- [In a distant plan, the manual's timeout let a closed client's SET replace a later one](bug-distant-plan-outlasts-timeout.md).
+- [A dropped call of the library undid a reset](bug-dropped-write-undoes-reset.md).
+- [Processes of an ended generation joined a later epoch](bug-ended-generation-joins-later-epoch.md).
+- [An export left out a key that had a version](bug-export-omits-versioned-delete.md).
+- [Fast clocks let a proxy's old connection undo a reset](bug-fast-clock-dates-an-era.md).
+- [A fast clock ranked a `SET` that was given up above a later one](bug-fast-clock-ranks-closed-set.md).
+- [Writes that timed out took every replica to three times its quota](bug-flood-leaves-triple-memory.md).
+- [After a load had met the quota, `pawl user remove` never succeeded](bug-full-cluster-never-revokes.md).
+- [A horizon hid a reservation, and a lock was taken a minute late](bug-horizon-hides-reservation.md).
+- [An `HSET` that was given up set its field after a later `HDEL`](bug-hset-outlives-hdel.md).
+- [ioredis's read overtook the `PAWL.SET` before it](bug-ioredis-read-overtakes.md).
+- [The Java example spoiled a merchant's binary fields](bug-java-example-spoils-fields.md).
+- [The keeper saw a colleague's epoch, and a salvage from its folder ignored that](bug-keeper-ignores-colleagues-epoch.md).
+- [No redo could use the disk of a replaced node](bug-keeper-shuts-out-missed-disk.md).
+- [Kept files filled a disk that the next salvage needed](bug-kept-files-block-salvage.md).
+- [A killed client's write replaced a later one](bug-killed-clients-write.md).
+- [A salvage lacked more disks than it recorded](bug-lacked-disks-that-were-not-recorded.md).
+- [A burst of large commands left a node's other clients unanswered](bug-large-commands-stall-a-node.md).
+- [Reads of large hashes took a node past its container](bug-large-reads-pass-the-container.md).
+- [Nodes of an undone history serve on, though they can reach the restored nodes](bug-lost-history-serves-beside-restore.md), which is open.
+- [A new generation confirmed a revocation that hidden processes never heard of](bug-new-generation-hides-revoked-password.md).
+- [Nothing limited the number of nodes](bug-no-limit-on-nodes.md).
+- [With the manual's settings, two clients sent a write late](bug-node-redis-sends-late.md).
+- [A node with old keys let a revoked password read and write](bug-old-keys-skip-revocation.md).
+- [Without TLS, a proxy read and wrote another cluster](bug-proxy-reads-another-cluster.md).
+- [A read said that a versioned key had never been written](bug-read-forgets-version.md).
+- [A rebuilt folder counted damaged disks as intact](bug-rebuilt-folder-trusts-damage.md).
+- [A receipt did not guard `init`, and the chart stored it with what it dates](bug-receipt-does-not-guard.md).
+- [A redo lost a delete's user and time](bug-redo-forgets-who-deleted.md).
+- [A redo passed over a disk whose epoch its folder lacked](bug-redo-ignores-disk-of-unlisted-epoch.md).
+- [After a refused transaction, go-redis was given the values of other keys](bug-refused-multi-shifts-replies.md).
+- [A replacement changed what the cluster survives, in silence](bug-replacement-weakens-cluster.md).
+- [A resume overwrote the disk that missed a salvage](bug-resume-overwrites-missed-disk.md).
+- [A node that had missed deletes took twice its quota as it recovered](bug-returning-node-doubles-memory.md).
+- [A salvage did not use all that it knew](bug-salvage-ignores-what-it-knows.md).
+- [Nodes passed over the manifest of a restore, and went on serving](bug-skipped-manifest.md).
+- [A slow coordinator stored writes that it had no time to finish](bug-slow-coordinator-leaves-doubt.md).
+- [A slow disk recovered into the files that it was keeping](bug-slow-disk-spoils-kept-disk.md).
+- [Slow stores made a node refuse a light load](bug-slow-stores-throttle-writes.md).
+- [After an overload, `pawl user remove` failed for minutes](bug-timed-out-writes-hold-up-revocation.md).
+- [Files with the wrong owner were not kept for a redo](bug-wrong-owner-defeats-redo.md).

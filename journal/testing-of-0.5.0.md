@@ -27,4 +27,6 @@ The record of the storms was checked against the list of promises.
 
 **Manifests and memory.** Nothing was found against the rule for manifests and lists, and no write was lost in two floods of 215,000 writes with rollbacks. Four bugs were found in the bounds on memory, of which two were regressions.
 
-The changed tests of these three groups were read too. Those that had become weaker were the admission's numbers, the simulator's excuse for `Overloaded`, the patience of `pawl bench --preload`, and the length of one flood. Three scripts of restores, which now drop the connections to a frozen node, had no second reader.
+The changed tests of these three groups were read too. Those that had become weaker were the admission's numbers, the simulator's excuse for `Overloaded`, the patience of `pawl bench --preload`, and the length of one flood. The flood has its length again, and the excuse is narrower. The other two stand. Three scripts of restores, which now drop the connections to a frozen node, had no second reader.
+
+Each of these finds has been mended, but for the smallest containers and those that [the known issues](../docs/known-issues.md) list. Those later mends have had no independent test.

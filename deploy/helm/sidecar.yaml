@@ -11,7 +11,7 @@ spec:
     seccompProfile: {type: RuntimeDefault}
   initContainers:
     - name: pawl-proxy
-      image: registry.example.net/pawl:0.5.0
+      image: registry.example.net/pawl:0.6.0-dev
       restartPolicy: Always
       args: [proxy, --dir=/etc/pawl, --user=reader, "--metrics=0.0.0.0:6380", --log-json]
       ports:

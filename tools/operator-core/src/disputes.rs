@@ -106,6 +106,12 @@ impl Histories<'_> {
         ask: &mut impl Ask,
     ) -> Result<Vec<(Fate, Epoch, NodeId)>, NodeId> {
         let mut lacked = self.ledger.lacked_disks(|it| membership.is_replica(it));
+        // Nothing says what such a salvage lacked, so it may have been any disk that is out of sight.
+        let unknown = self.ledger.past.last_summarised_salvage();
+        let away = membership.replicas().iter().filter(|&&node| {
+            unknown > self.ledger.confirmed && self.reports.iter().all(|it| it.0 != node)
+        });
+        lacked.extend(away.map(|&node| (unknown, node)));
         lacked.retain(|it| it.0 > self.since && it.0 >= self.first_mistake);
         let kept = if lacked.is_empty() { Vec::new() } else { self.kept_disks(true, ask)? };
         // Most blank disks are just that, and the disks of a read quorum have every write.

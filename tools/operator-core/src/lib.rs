@@ -372,7 +372,8 @@ impl Procedure {
         self.attempt = Some(Attempt {
             ballot,
             members,
-            salvage: (self.goal == Goal::Salvage).then(|| Salvage::new(ledger, &connected)),
+            salvage: (self.goal == Goal::Salvage)
+                .then(|| Salvage::among(ledger, &connected, reports)),
             earlier_losses: self.lossy_links.len(),
             ..Attempt::default()
         });

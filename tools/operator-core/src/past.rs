@@ -221,6 +221,12 @@ impl ShardPast {
         salvages.filter_map(|it| Some((it.last, it.absent.as_ref()?)))
     }
 
+    /// The last epoch of a summary that may stand for a salvage, or 0.
+    pub fn last_summarised_salvage(&self) -> Epoch {
+        let summary = self.since(0).rfind(|it| it.cause.may_be_salvage() && it.absent.is_none());
+        summary.map_or(0, |it| it.last)
+    }
+
     /// The last epoch before this one that may have been opened, or 0.
     pub fn epoch_before(&self, epoch: Epoch) -> Epoch {
         self.since(0).map(|it| it.last).filter(|&it| it < epoch).fold(0, Epoch::max)

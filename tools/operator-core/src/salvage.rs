@@ -67,6 +67,14 @@ impl Salvage {
         Salvage { skipped: skipped.collect(), epochs, latest, missed, read_whole, left_behind }
     }
 
+    /// Of the `members` that it takes. It has seen the whole of any other disk in sight that is blank.
+    pub fn among(ledger: &Ledger, members: Reports, in_sight: Reports) -> Salvage {
+        let (mut salvage, all) = (Salvage::new(ledger, members), Salvage::new(ledger, in_sight));
+        let blank = all.read_whole.iter().filter(|it| !all.epochs.contains_key(it));
+        salvage.read_whole.extend(blank);
+        salvage
+    }
+
     pub fn skipped_by(&self, member: NodeId) -> Vec<Range<Epoch>> {
         self.skipped.get(&member).cloned().unwrap_or_default()
     }

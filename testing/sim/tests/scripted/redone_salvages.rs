@@ -400,6 +400,17 @@ fn a_salvage_with_no_record_gets_one_before_a_move_can_hide_what_it_lacked() {
 }
 
 #[test]
+fn a_blank_disk_counts_as_blank_though_the_salvage_left_it_out_for_a_cut_link() {
+    let mut shard = Script::serving(5, 4);
+    let right = shard.disks();
+    cut_power_with(&mut shard, &[E], &vec![EMPTY; 5]);
+    shard.cuts = Vec::from_iter(ALL_BUT_E.map(|it| (it, E)));
+    assert_eq!(shard.operate(Salvage, &ALL), Step::Done);
+    cut_power_with(&mut shard, &[A, B], &right);
+    assert_eq!(shard.objections(REDO, &ALL), []);
+}
+
+#[test]
 fn a_redo_asks_for_a_disk_that_was_blank_unless_it_has_a_read_quorum_of_others() {
     let mut shard = Script::serving(5, 4);
     let right = shard.disks();

@@ -543,3 +543,17 @@ fn a_write_that_is_called_off_once_it_has_stored_finishes_or_is_uncertain() {
         assert_eq!((rig.serve_writes(0), rig.outcome()), (vec![], Some(outcome)));
     }
 }
+
+#[test]
+fn a_write_that_is_given_up_releases_its_reservation_only_if_it_has_stored_nothing() {
+    for (heard, releases) in [(&[0, 1, 2][..], 5), (&[0, 1, 2, 3], 0)] {
+        let (mut rig, mut sent) = (Rig::new(OUTSIDER), Vec::new());
+        rig.submit(write());
+        rig.answer(heard, &unwritten(false));
+        while let Some(now) = rig.coordinator.wake_at() {
+            rig.coordinator.tick(now, &mut sent);
+        }
+        let count = sent.iter().filter(|it| matches!(it.1, Message::Release { .. })).count();
+        assert_eq!(count, releases);
+    }
+}

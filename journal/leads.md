@@ -106,3 +106,4 @@ None of these is traced.
 - A redo of the last salvage also demands a dead machine's disk from an earlier, correct one. Foreign files are deleted after a day. A summarised log of epochs forgets what a salvage lacked. A lacked node that returns on an older snapshot counts as in sight.
 - A node that returned after some shards had shrunk and others had grown once peaked at 700 MiB, with a quota of 450. Five other clusters did not repeat it.
 - With a new proxy and old nodes, the first two connections after each reset were refused. In one storm, `salvage --no-redo --yes` blamed unreadable files on a node that waited for `readmit`.
+- Seed 12657 fails, and passed on 0.5.0. A salvage opens with a plain record, though an outdated source held version 1.

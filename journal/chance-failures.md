@@ -92,6 +92,11 @@ and are made of injected delays more than of CPU. We did not take their fixes ou
 `restore_revives_a_move` failed once in a whole run, and once under stress. It waited for each node that the backup lacks to log that it was retired. Such a node now also exits if a restored node refuses it first, with another message, and one had done so.
 Both ends are right. The script now accepts either cause, and also demands that the process has ended.
 
+## A full disk with no garbage
+
+`failed_folder_flush_wedges_full_disk` failed once in a whole run. It leaves a third of a log as garbage, fills the disk, and expects the node to free that garbage. A third is close to the share at which a checkpoint starts. When one does, the log holds only live data, and a full disk has nothing to free.
+We measured the log at that point: the garbage was gone in 2 runs of 48, and in 1 of 48 with `c68e8da6`. The script now writes again until the garbage is there, and asserts that before it fills the disk. The change has had no second reader.
+
 ## A search for the next one
 
 After [the import's failure](bug-slow-import-leaves-doubt.md#the-replicas-forgot-sooner-than-the-import-gave-up), we ran the scripts and the tests of commands, clients and operations again and again on ten cores. The build was optimised, and the jobs had four to six times as many cores between them as there were, but for the last run of the clients' tests.

@@ -106,4 +106,5 @@ None of these is traced.
 - A redo of the last salvage also demands a dead machine's disk from an earlier, correct one. Foreign files are deleted after a day. A summarised log of epochs forgets what a salvage lacked. A lacked node that returns on an older snapshot counts as in sight.
 - A node that returned after some shards had shrunk and others had grown once peaked at 700 MiB, with a quota of 450. Five other clusters did not repeat it.
 - With a new proxy and old nodes, the first two connections after each reset were refused. In one storm, `salvage --no-redo --yes` blamed unreadable files on a node that waited for `readmit`.
-- Seed 12657 fails, and passed on 0.5.0. A salvage opens with a plain record, though an outdated source held version 1.
+- Seed 12657 fails, and passed on 0.5.0. A third salvage past the bound opens with a plain record, though an outdated source held version 1. By the trace, another outdated source held a later record of that key. The objection names only the later holder, and the simulator excuses only those that it names. So the real command should refuse, and the fault is probably the simulator's. That was not confirmed, and nothing was changed. Seed 7038563 fails the same assertion.
+- Once, on an early build of the fixes, a proxy gave no `OK` for 10 s to the first write of `reset_condition_outlives_its_repeat`. About 250 later runs did not repeat it.

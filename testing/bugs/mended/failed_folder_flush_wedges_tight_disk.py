@@ -8,16 +8,28 @@ import os, shutil, signal, time
 from rig import CONTROL, flag, main, say, until
 
 
+def has_garbage(rig):
+    """The live data is 6 MB."""
+    return sum(segment.stat().st_size for segment in rig.state(0).glob("*.seg")) > 8 << 20
+
+
 def scenario(rig):
     rig.form()
     rig.give_small_disk(0)
     rig.load(1500 if flag("garbage") else 3000, 4000)
     if flag("garbage"):
-        rig.load(750, 4000, version=2)
-    time.sleep(2)
+        # This much garbage sometimes starts a checkpoint, which removes all of it.
+        for version in range(2, 8):
+            rig.load(750, 4000, version=version)
+            time.sleep(2)
+            if has_garbage(rig):
+                break
+    else:
+        time.sleep(2)
     assert rig.ready(0) and "ALARM" not in rig.must("status")
     rig.kill(0, how=signal.SIGTERM)
     if flag("garbage"):
+        assert has_garbage(rig)
         rig.fill_disk(0)
     rig.put(1, "missed", 1, "x" * 4000)
     say("free on node 0:", shutil.disk_usage(rig.state(0)).free >> 10, "KiB")

@@ -97,6 +97,12 @@ Both ends are right. The script now accepts either cause, and also demands that 
 `failed_folder_flush_wedges_full_disk` failed once in a whole run. It leaves a third of a log as garbage, fills the disk, and expects the node to free that garbage. A third is close to the share at which a checkpoint starts. When one does, the log holds only live data, and a full disk has nothing to free.
 We measured the log at that point: the garbage was gone in 2 runs of 48, and in 1 of 48 with `c68e8da6`. The script now writes again until the garbage is there, and asserts that before it fills the disk. The change has had no second reader.
 
+## A write that misses a new machine
+
+`redo_takes_earlier_machines_folder` failed once in a whole run: after the redo it read the old value. It replaces node 4, writes twice, and takes it that the new machine has the second write. The other four disks are then rolled back.
+We measured the new machine's log. The first write had not reached it after 0.5 s in 84 runs of 143, and in none of 43 that waited 3 s first. Four replicas are enough for a write. If the second one misses too, no disk has it, and no redo can return it.
+That is the probable cause, but it is not confirmed: the failed run's disks were not kept, the second write arrived in all of those runs, and 30 repeats of the script passed. The script now waits until writes reach the new machine. The change has had no second reader. If it fails again, suspect the redo. Why node 0 takes so long to reach the machine was not looked into.
+
 ## A search for the next one
 
 After [the import's failure](bug-slow-import-leaves-doubt.md#the-replicas-forgot-sooner-than-the-import-gave-up), we ran the scripts and the tests of commands, clients and operations again and again on ten cores. The build was optimised, and the jobs had four to six times as many cores between them as there were, but for the last run of the clients' tests.

@@ -16,6 +16,21 @@ def write_twice(rig: Rig, old: tuple[int, ...] = OLD) -> None:
     time.sleep(0.7)
 
 
+def await_writes_reaching(rig: Rig, node: int) -> None:
+    """Node 0 may take a while to connect to a machine that has just taken over a number. Writes go on without it."""
+
+    def written() -> int:
+        return sum(len(segment.read_bytes().rstrip(b"\0")) for segment in rig.state(node).glob("*.seg"))
+
+    for version in range(2, 60):
+        before = written()
+        rig.put(0, "other", version, "value")
+        time.sleep(0.3)
+        if written() > before:
+            return
+    raise AssertionError(f"no write reaches node-{node}")
+
+
 def restart(rig: Rig, *nodes: int, old: tuple[int, ...] = ()) -> None:
     """Cuts the power, and starts only these nodes."""
     rig.kill(*list(rig.running))

@@ -5,7 +5,7 @@ The disk that the salvage lacked was that of its successor, node-5. In the contr
 
 import time
 
-from redorig import OLD, add, restart, write_twice
+from redorig import OLD, add, await_writes_reaching, restart, write_twice
 from rig import CONTROL, main, say
 
 
@@ -17,6 +17,7 @@ def scenario(rig):
     time.sleep(0.5)
     rig.kill(4)
     rig.must("replace", "--node", 4, "--with", 5, "--yes")
+    await_writes_reaching(rig, 5)
     write_twice(rig)
 
     say("a power cut. Four disks are old, and node 4, which has the write and runs from node-5, is replaced again")
